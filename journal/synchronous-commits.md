@@ -9,6 +9,7 @@ And where the kernel forwards no `syncfs` or `umount2`, [those calls cannot clos
 | On every mount, commit each change before its reply, but a descriptor's writes at its `close`, as NFS does | Built in the commit "Commit each change of a mount before its reply", and withdrawn in the next. `cp` then failed in a partition, and no completed call was lost. But a file of `churn` takes three commits, and one commit for each file had reached only 19,700 of the required 40,000 files a second |
 | Commit at `close` only | Not enough: SQLite's commit is an `unlink`, and `ln a b && rm a` has no `close` |
 | **Commit each change on mounts that are not `fuseblk`** | Kept. They get neither SYNCFS nor DESTROY, so nothing else is safe |
+| **Commit each change while a bind mount exists** | Kept. Unmounting one of several mounts sends no DESTROY |
 | **Commit the removals and renames of a process that uses `fcntl` locks** | Kept, for SQLite |
 
 ## Details

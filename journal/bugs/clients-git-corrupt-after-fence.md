@@ -6,4 +6,4 @@ Script and test: `clients/git-corrupt-after-fence`, by a tester (a model).
 
 **Fix.** Its first rename is refused too. Refusing every rename until its `fsync` was rejected: a program that repeats its work after the error could never publish it.
 
-**Cost.** Such a process can get two errors for one loss, and the history checker now accepts the second on a mount.
+**Cost.** Such a process can get two errors for one loss, and the history checker now accepts the second on a mount. [The promises conflict here](clients-repeated-removal-is-followed-by-second-error.md).

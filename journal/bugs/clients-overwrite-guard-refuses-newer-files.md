@@ -1,7 +1,9 @@
-# The overwrite guard refuses files that another node created after the fence
+# The overwrite guard refused files that another node had created after the fence
 
-Open. Found by a tester (a model) with `clients/overwrite-guard-refuses-newer-files`, which is an expected failure.
+Script and test: `clients/overwrite-guard-refuses-newer-files`. Found by a tester (a model). Overwriting such a file failed with `EIO` for a minute.
 
-After a fence has discarded a change, overwriting such a file fails with `EIO` for a minute. The guard exempts only the files that this mount's own opens have created.
+**Cause.** The guard exempted only the files that this mount's own opens had created. An inode stores no creation time, and a recent ctime alone does not show that a file is no input.
 
-No fix was tried. An inode stores no creation time, and a recent ctime does not show that a file is new. Exempting an old file by mistake could destroy the input of a lost output.
+**Fix.** The mount now [records the inputs](clients-other-session-expires-removal-guard.md), and guards those whatever their ctime. Any other file is exempt if its ctime is later than every time that the client had issued or seen at the fence.
+
+**Cost.** An old file that the loser's session never opened loses its overwrite guard when it is changed after the fence.

@@ -11,4 +11,4 @@ Script: `known/k13-other-session-removes-input`. Found while fixing [known/k13-c
 **Tests.** The script, which now copies before the partition so that its set-up has no time limit, `recursive_removal_after_a_lost_copy_removes_nothing_in_any_session` and
 `input_of_a_lost_copy_cannot_be_overwritten_but_a_new_file_can`.
 
-[Other nodes, and overwrites by the process itself](known-k13-other-node-removes-input.md), remain.
+[Other nodes](known-k13-other-node-removes-input.md) and [the process itself](known-k13-process-overwrites-own-input.md) have their own entries.

@@ -163,6 +163,11 @@ impl Client {
         self.shared.state.read().client_id
     }
 
+    /// The latest file time that this client has issued or seen.
+    pub fn get_latest_time(&self) -> logmerge_format::HybridTime {
+        self.shared.state.read().process.hybrid_clock.get_latest_time()
+    }
+
     /// Runs one atomic operation. If everything that it needs is cached, the first poll completes it.
     ///
     /// `body` is called until no call in it is [`Blocked`](crate::Blocked). Its writes

@@ -61,6 +61,17 @@ impl FileLock {
     }
 }
 
+/// The result of [`Kernel::find_lost_descriptor`](crate::Kernel::find_lost_descriptor).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum LostDescriptor {
+    /// Neither the caller nor an ancestor has one, or a process between them has locked the file again.
+    Absent,
+    /// The caller's process has one.
+    InCaller,
+    /// An ancestor of that process has one.
+    InAncestor,
+}
+
 /// An owner that has requested a lock through an open file.
 struct LockHolder {
     owner: LockOwner,
@@ -227,9 +238,9 @@ impl FileSystem {
         })
     }
 
-    /// Fails if the process that is changing `inodes` has a descriptor that lost a lock.
-    pub(crate) async fn check_no_lost_descriptor(&self, inodes: &[InodeNumber]) -> Result<()> {
-        let Some(kernel) = self.shared.get_kernel() else { return Ok(()) };
+    /// Fails if the process that is changing `inodes` has a descriptor that lost a lock. A writeback also fails for an ancestor's.
+    pub(crate) async fn check_no_lost_descriptor(&self, inodes: &[InodeNumber]) -> Result<LostDescriptor> {
+        let Some(kernel) = self.shared.get_kernel() else { return Ok(LostDescriptor::Absent) };
         let caller_ids = match self.caller.id {
             // A writeback has no caller.
             0 => self.shared.page_writers.list_process_ids(inodes),
@@ -237,11 +248,13 @@ impl FileSystem {
         };
         for caller_id in caller_ids {
             let locked_inodes = self.shared.lock_holders.list_inodes_with_lost_lock();
-            if kernel.clone().may_have_lost_descriptor(caller_id, locked_inodes).await {
-                return Err(build_lost_lock_error(caller_id));
+            match kernel.clone().find_lost_descriptor(caller_id, locked_inodes).await {
+                LostDescriptor::Absent => {}
+                LostDescriptor::InAncestor if self.caller.id != 0 => return Ok(LostDescriptor::InAncestor),
+                _ => return Err(build_lost_lock_error(caller_id)),
             }
         }
-        Ok(())
+        Ok(LostDescriptor::Absent)
     }
 }
 
@@ -258,6 +271,13 @@ impl File {
     /// Whether a fence has ended a lock that was acquired through this handle.
     pub fn has_lost_lock(&self) -> bool {
         self.description.status.has_lost_lock()
+    }
+
+    /// Whether a lock has been requested through this handle, by an owner that has not closed the file since.
+    pub fn has_lock_owner(&self) -> bool {
+        let by_inode = self.description.shared.lock_holders.by_inode.read();
+        let mut holders = by_inode.get(&self.inode()).into_iter().flatten();
+        holders.any(|holder| Arc::ptr_eq(&holder.handle, &self.description.status))
     }
 
     /// Makes the changes of the caller's process fail until it calls [`close_descriptor`](Self::close_descriptor), because it has a

@@ -145,7 +145,7 @@ impl Inode {
         if let Some(size_bytes) = changes.size_bytes {
             self.check_regular()?;
             if size_bytes < self.value.size_bytes {
-                caller.shared.losses.check_overwrite(caller, self.number)?;
+                caller.shared.losses.check_overwrite(caller, self, crate::losses::Overwrite::Deallocation)?;
             }
             if size_bytes <= self.value.size_bytes {
                 operation.use_delete_credit();

@@ -24,7 +24,6 @@ impl File {
         let file = Self::new(file_system, inode);
         if let Some(transaction) = creation {
             file.description.status.record_change(transaction);
-            file_system.shared.losses.record_new_file(inode);
         }
         file
     }
@@ -174,7 +173,7 @@ impl FileSystem {
         name: impl AsRef<OsStr>,
     ) -> Result<Attributes> {
         let key = Entry::build_key(parent, name.as_ref())?;
-        self.run_change(&[parent, inode], |operation| {
+        let link = |operation: &mut Operation<'_>| {
             operation.declare_read(&Key::for_inode(inode), LockMode::Exclusive);
             self.prepare_new_entry(operation, parent, &key)?;
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
@@ -186,9 +185,11 @@ impl FileSystem {
             inode.update_ctime(operation);
             inode.store(operation)?;
             inode.to_entry().store(operation, &key)?;
-            Ok(inode.to_attributes())
-        })
-        .await
+            Ok((inode.to_attributes(), operation.get_transaction()))
+        };
+        let (attributes, transaction) = self.run_change(&[parent, inode], link).await?;
+        self.shared.losses.record_rename(&transaction, [inode; 2]);
+        Ok(attributes)
     }
 
     async fn create_node(

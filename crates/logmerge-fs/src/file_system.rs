@@ -18,7 +18,7 @@ use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
 use parking_lot::Mutex;
 
-use crate::advisory::LockHolders;
+use crate::advisory::{LockHolders, LostDescriptor};
 use crate::inode::Inode;
 use crate::losses::{CallerProcess, LossTracker, Removal};
 use crate::orphans::Orphans;
@@ -90,9 +90,13 @@ pub trait Kernel: Send + Sync {
         self.get_process_id(caller_id)
     }
 
-    /// Whether the thread `caller_id` may have a descriptor of one of `inodes` that [lost a lock](crate::File::has_lost_lock).
-    async fn may_have_lost_descriptor(self: Arc<Self>, _caller_id: u32, _inodes: Vec<InodeNumber>) -> bool {
-        false
+    /// Who, for the thread `caller_id`, may have a descriptor of one of `inodes` that [lost a lock](crate::File::has_lost_lock).
+    async fn find_lost_descriptor(
+        self: Arc<Self>,
+        _caller_id: u32,
+        _inodes: Vec<InodeNumber>,
+    ) -> LostDescriptor {
+        LostDescriptor::Absent
     }
 
     /// Like the next two methods, it is called inside an operation and must not call the client.
@@ -250,6 +254,13 @@ impl FileSystem {
         self.shared.losses.report_loss(self, Some(inode))
     }
 
+    /// Declares that the caller may read `inode`. If its [session](Kernel::get_session_id) loses a change, that file is guarded.
+    pub fn record_input(&self, inode: InodeNumber) {
+        if let Some(process) = self.get_caller_process() {
+            self.shared.losses.record_read(process, inode);
+        }
+    }
+
     /// Returns each [process](Kernel::get_process_id) with a lost change, and counts its callers' losses as reported.
     pub fn take_processes_with_losses(&self) -> Vec<u32> {
         self.shared.losses.take_processes()
@@ -312,7 +323,7 @@ impl FileSystem {
         inodes: &[InodeNumber],
         mut body: impl FnMut(&mut Operation<'_>) -> Result<T>,
     ) -> Result<T> {
-        let mut checked_fence_count = 0;
+        let (mut checked_fence_count, mut descendant_guard) = (0, None);
         let (output, transaction) = loop {
             let checked_body = |operation: &mut Operation<'_>| {
                 self.shared.losses.check_no_lost_lock(self)?;
@@ -328,7 +339,9 @@ impl FileSystem {
                 ControlFlow::Break(change) => break change,
                 ControlFlow::Continue(fence_count) => checked_fence_count = fence_count,
             }
-            Box::pin(self.check_no_lost_descriptor(inodes)).await?;
+            if Box::pin(self.check_no_lost_descriptor(inodes)).await? == LostDescriptor::InAncestor {
+                descendant_guard.get_or_insert_with(|| self.shared.losses.guard_descendant(self.caller.id));
+            }
         };
         crate::call_commits::record_tracked_change(&transaction);
         self.shared.losses.record_change(transaction, self.caller.id, || self.get_caller_process(), inodes);
@@ -344,7 +357,7 @@ impl FileSystem {
     pub(crate) fn finish_removal<T>(&self, removal: Removal<T>) -> Result<T> {
         match removal {
             Removal::Done(output) => Ok(output),
-            Removal::Guarded { source } => Err(self.shared.losses.report_guarded_removal(self, source)),
+            Removal::Guarded(call) => Err(self.shared.losses.report_guarded_removal(self, call)),
         }
     }
 }
@@ -386,7 +399,7 @@ impl ClientListener for Shared {
 
     fn handle_fence(&self, lost_advisory_locks: Vec<AdvisoryLock>) {
         self.fence_count.fetch_add(1, Ordering::Release);
-        self.losses.record_fence();
+        self.losses.record_fence(self.client.get_latest_time().into());
         self.fenced_opens.record_fence(&self.client);
         self.lock_holders.fail_handles(&lost_advisory_locks, &self.losses);
     }

@@ -36,6 +36,7 @@ mod file_system;
 mod inode;
 mod inode_uses;
 mod losses;
+mod lost_inputs;
 mod orphans;
 mod pages;
 mod path;
@@ -50,7 +51,7 @@ mod walks;
 mod xattr;
 
 pub use acl::AclKind;
-pub use advisory::{FileLock, LockOwner};
+pub use advisory::{FileLock, LockOwner, LostDescriptor};
 pub use bytes::Bytes;
 pub use call_commits::track_changes;
 pub use directory::Directory;

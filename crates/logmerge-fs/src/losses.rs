@@ -8,9 +8,11 @@
 //!
 //! In `cp a b && rm a`, the process that lost the change has exited by then. Any other may have learned of its success, so
 //! their renames, removals and overwrites fail too. They fail for a while instead of once, since `rm -r` continues after an error.
+//! The guard of the [probable inputs](crate::lost_inputs) lasts longer.
 //!
 //! An advisory lock can protect other files too, as SQLite's protects its journal. So a process that lost one can change nothing
-//! until it closes that handle. The same holds for every other process that has a descriptor of it.
+//! until it closes that handle. The same holds for every other process that has a descriptor of it. Their descendants
+//! cannot overwrite, truncate, rename or remove anything.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,22 +20,21 @@ use std::sync::{Arc, Weak};
 
 use crossbeam_utils::CachePadded;
 use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
-use logmerge_format::InodeNumber;
+use logmerge_format::{InodeNumber, Timestamp};
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::{Mutex, MutexGuard};
 use thread_local::ThreadLocal;
 use tokio::time::{Duration, Instant};
 
+use crate::inode::Inode;
+use crate::lost_inputs::{LostInputs, RecentReads};
 use crate::{Error, ErrorKind, FileSystem, Result};
 
 /// Callers and inodes remembered for lost transactions. Past it, the oldest transaction is forgotten (I12).
 const MAX_SUBJECT_COUNT: usize = 1 << 20;
 /// Caller ids are reused, so a removal fails only this long after the first change that follows the fence. Other processes'
 /// removals fail for this long after the first of them.
-const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
-
-/// The new files remembered for one lost transaction (I12). Further ones are guarded like older files.
-const MAX_LATER_FILE_COUNT: usize = 1 << 16;
+pub(crate) const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
 
 /// The processes remembered for one handle (I12).
 const MAX_LOCKING_PROCESS_COUNT: usize = 256;
@@ -70,6 +71,8 @@ struct MountGuard {
     has_refused_owner: bool,
     /// Programs ignore a failed removal of a temporary file, so their first rename is refused even after one.
     has_refused_owner_rename: bool,
+    /// The inode of the process's refused removal. A process that repeats that call has not ignored the error.
+    refused_inode: Option<InodeNumber>,
     /// Indexed by [`CallClass`].
     first_refusal_times: [Option<Instant>; 3],
 }
@@ -111,8 +114,9 @@ struct TransactionChanges {
     guarded_caller_ids: HashSet<u32>,
     guard_start_time: Option<Instant>,
     mount_guards: HashMap<CallerProcess, MountGuard>,
-    /// Files that were created after the loss, and so were no input of these changes.
-    later_files: HashSet<InodeNumber>,
+    /// Set at the fence. A file with a later ctime is guarded against overwrites only if it is in `inputs`.
+    loss_time: Option<Timestamp>,
+    inputs: LostInputs,
     is_reported_by_syncfs: bool,
     /// The file and the error of a writeback, if that has caused the loss instead of a fence.
     failed_writeback: Option<(InodeNumber, Error)>,
@@ -130,6 +134,7 @@ impl TransactionChanges {
             + self.guarded_caller_ids.len()
             + self.mount_guards.len()
             + self.renamed_inodes.len()
+            + usize::from(self.inputs.count_inputs() > 0)
     }
 
     fn expire_guard(&mut self) {
@@ -164,7 +169,8 @@ fn find_or_add_transaction(
             guard_start_time,
             renamed_inodes: HashSet::default(),
             mount_guards: HashMap::default(),
-            later_files: HashSet::default(),
+            loss_time: None,
+            inputs: LostInputs::default(),
             is_reported_by_syncfs: false,
             failed_writeback: None,
         });
@@ -186,10 +192,27 @@ pub(crate) fn build_lost_lock_error(caller_id: u32) -> Error {
     Error::with_kind(ErrorKind::Fenced, message)
 }
 
+/// A rename or a removal.
+#[derive(Clone, Copy)]
+pub(crate) struct RemovalCall {
+    /// The inode that a rename moves.
+    pub source: Option<InodeNumber>,
+    /// The inode that loses a link.
+    pub removed: Option<InodeNumber>,
+}
+
+/// How a call destroys the contents of a file.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Overwrite {
+    Write,
+    /// A truncation or a punched hole.
+    Deallocation,
+}
+
 /// An operation may be rerun and must have no side effects, so it returns a guard for its caller to report.
 pub(crate) enum Removal<T> {
     Done(T),
-    Guarded { source: Option<InodeNumber> },
+    Guarded(RemovalCall),
 }
 
 /// The inodes that one thread has changed in a transaction, for callers that the history already has.
@@ -205,8 +228,23 @@ pub(crate) struct LossTracker {
     history: Mutex<VecDeque<TransactionChanges>>,
     thread_changes: ThreadLocal<CachePadded<Mutex<Vec<ThreadChanges>>>>,
     may_have_losses: AtomicBool,
+    /// Locked after `history`.
+    recent_reads: Mutex<RecentReads>,
+    /// The `latest_time` of the last [`Self::record_fence`].
+    last_fence_time: Mutex<Option<Timestamp>>,
     /// Each process that lost an advisory lock, with the handle of that lock, until it closes the handle.
     lost_lock_holders: Mutex<Vec<(u32, Weak<HandleStatus>)>>,
+    /// The callers that have a [`DescendantGuard`].
+    lost_lock_descendants: Mutex<HashSet<u32>>,
+}
+
+/// Refuses the destructive changes of a caller whose ancestor has lost a lock, until it is dropped.
+pub(crate) struct DescendantGuard<'a>(&'a LossTracker, u32);
+
+impl Drop for DescendantGuard<'_> {
+    fn drop(&mut self) {
+        self.0.lost_lock_descendants.lock().remove(&self.1);
+    }
 }
 
 impl LossTracker {
@@ -232,9 +270,26 @@ impl LossTracker {
         history
     }
 
-    /// Call it before any operation runs after a fence.
-    pub fn record_fence(&self) {
+    /// Call it before any operation runs after a fence. `latest_time` is the latest that the client has issued or seen.
+    pub fn record_fence(&self, latest_time: Timestamp) {
         self.may_have_losses.store(true, Ordering::Release);
+        let (mut history, mut input_count) = (self.history.lock(), 0);
+        *self.last_fence_time.lock() = Some(latest_time);
+        for changes in history.iter_mut().rev().filter(|changes| changes.is_lost()) {
+            if changes.loss_time.is_none() && changes.failed_writeback.is_none() {
+                changes.loss_time = Some(latest_time);
+                changes.inputs.add_owners(changes.mount_guards.keys().copied(), &self.recent_reads.lock());
+                changes.inputs.add_renamed_inodes(changes.renamed_inodes.iter().copied());
+            }
+            input_count += changes.inputs.count_inputs();
+            if input_count > MAX_SUBJECT_COUNT {
+                changes.inputs = LostInputs::default();
+            }
+        }
+    }
+
+    pub fn record_read(&self, process: CallerProcess, inode: InodeNumber) {
+        self.recent_reads.lock().record_read(process.session_id, inode);
     }
 
     pub fn record_change(
@@ -281,8 +336,7 @@ impl LossTracker {
 
     /// Called when `caller` closes a descriptor of `handle`. The handle itself is dropped later.
     pub fn record_close(&self, caller: &FileSystem, handle: &Arc<HandleStatus>) {
-        let has_locking_process = !handle.0.lock().locking_process_ids.is_empty();
-        if (has_locking_process || handle.has_lost_lock())
+        if (handle.is_used_for_locks() || handle.has_lost_lock())
             && let Some(process) = caller.get_caller_process()
         {
             handle.record_close(process.id);
@@ -302,6 +356,23 @@ impl LossTracker {
         let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
         if self.has_lost_lock(process) {
             return Err(build_lost_lock_error(caller.caller.id));
+        }
+        Ok(())
+    }
+
+    pub fn guard_descendant(&self, caller_id: u32) -> DescendantGuard<'_> {
+        self.lost_lock_descendants.lock().insert(caller_id);
+        DescendantGuard(self, caller_id)
+    }
+
+    /// Fails while `caller` has a [`DescendantGuard`].
+    pub fn check_no_lost_ancestor(&self, caller: &FileSystem) -> Result<()> {
+        let caller_id = caller.caller.id;
+        if self.may_have_losses.load(Ordering::Acquire)
+            && self.lost_lock_descendants.lock().contains(&caller_id)
+        {
+            let message = format!("an ancestor process lost a file lock in a fence (caller_id={caller_id})");
+            return Err(Error::with_kind(ErrorKind::Fenced, message));
         }
         Ok(())
     }
@@ -363,6 +434,10 @@ impl LossTracker {
         {
             changes.process_ids.insert(process.id);
             changes.mount_guards.insert(process, MountGuard::default());
+            if changes.is_lost() {
+                changes.loss_time = changes.loss_time.or(*self.last_fence_time.lock());
+                changes.inputs.add_owners([process].into_iter(), &self.recent_reads.lock());
+            }
         }
         changes.guarded_caller_ids.insert(caller_id);
         changes.inodes.extend(inodes);
@@ -380,6 +455,7 @@ impl LossTracker {
                 continue;
             }
             process.map(|process| changes.mount_guards.remove(&process));
+            changes.inputs.remove_owners(|owner| Some(*owner) == process);
             changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
             has_loss |= inode
@@ -409,6 +485,7 @@ impl LossTracker {
         let session_id = self.identify_after_loss(caller).map(|process| process.session_id);
         let mut has_loss = false;
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
+            changes.inputs.remove_owners(|owner| Some(owner.session_id) == session_id);
             let guards = changes.mount_guards.extract_if(|owner, _| Some(owner.session_id) == session_id);
             has_loss |= guards.filter(|(_, guard)| !guard.is_expired()).count() > 0;
             has_loss |=
@@ -428,35 +505,46 @@ impl LossTracker {
         fail_if_lost(lost_changes.any(|changes| !changes.caller_ids.is_empty() && !changes.inodes.is_empty()))
     }
 
-    /// Whether a removal, or a rename of `source`, by this caller must fail.
-    pub fn is_removal_guarded(&self, caller: &FileSystem, source: Option<InodeNumber>) -> bool {
-        let (caller_id, process) = (caller.caller.id, self.identify_after_loss(caller));
-        self.may_have_losses.load(Ordering::Acquire)
-            && self.lock_history().iter().filter(|changes| changes.is_lost()).any(|changes| {
-                changes.guarded_caller_ids.contains(&caller_id)
-                    || source.is_some_and(|inode| changes.inodes.contains(&inode))
-                    || process.is_some_and(|process| {
-                        changes
-                            .mount_guards
-                            .iter()
-                            .any(|(owner, guard)| guard.refuses_removal(*owner, process, source.is_some()))
-                    })
-            })
+    /// Whether `call` by this caller must fail.
+    pub fn is_removal_guarded(&self, caller: &FileSystem, call: RemovalCall) -> bool {
+        if !self.may_have_losses.load(Ordering::Acquire) {
+            return false;
+        }
+        let (RemovalCall { source, removed }, process) = (call, caller.get_caller_process());
+        self.lock_history().iter_mut().filter(|changes| changes.is_lost()).any(|changes| {
+            if let Some(guard) = process.and_then(|process| changes.mount_guards.get_mut(&process)) {
+                guard.has_refused_owner_rename |= source.is_none() && guard.refused_inode == removed;
+            }
+            changes.guarded_caller_ids.contains(&caller.caller.id)
+                || source.is_some_and(|inode| changes.inodes.contains(&inode))
+                || process.is_some_and(|process| {
+                    let mut guards = changes.mount_guards.iter();
+                    guards.any(|(owner, guard)| guard.refuses_removal(*owner, process, source.is_some()))
+                        || removed.is_some_and(|inode| changes.inputs.is_guarded(inode, process, true))
+                })
+        })
     }
 
-    /// Fails if another process has lost a change, whose input may be the data that the caller is about to overwrite or truncate.
-    pub fn check_overwrite(&self, caller: &FileSystem, inode: InodeNumber) -> Result<()> {
+    /// Fails if a change has been lost whose input may be the data of `inode`, which the caller is about to destroy.
+    pub fn check_overwrite(&self, caller: &FileSystem, inode: &Inode, kind: Overwrite) -> Result<()> {
+        self.check_no_lost_ancestor(caller)?;
         let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
-        let mut is_refused = false;
+        let (ctime, inode, mut is_refused) = (inode.value.ctime, inode.number, false);
         let is_fenced =
             |changes: &&mut TransactionChanges| changes.is_lost() && changes.failed_writeback.is_none();
-        for changes in self.history.lock().iter_mut().filter(is_fenced) {
+        for changes in self.lock_history().iter_mut().filter(is_fenced) {
+            // A process may repeat its lost changes, and keep updating its other files.
+            let includes_own_inputs = kind == Overwrite::Deallocation && !changes.inodes.contains(&inode);
+            if changes.inputs.is_guarded(inode, process, includes_own_inputs) {
+                changes.inputs.record_refusal(Some(inode), process);
+                is_refused = true;
+            }
+            if changes.loss_time.is_some_and(|time| ctime > time) {
+                continue;
+            }
             for (owner, guard) in &mut changes.mount_guards {
                 let class = CallClass::for_overwrite(*owner, process);
-                if owner.id != process.id
-                    && !guard.is_expired_for(class)
-                    && !changes.later_files.contains(&inode)
-                {
+                if owner.id != process.id && !guard.is_expired_for(class) {
                     guard.record_refusal(class);
                     is_refused = true;
                 }
@@ -472,33 +560,22 @@ impl LossTracker {
         Ok(())
     }
 
-    /// Call it after a file has been created.
-    pub fn record_new_file(&self, inode: InodeNumber) {
-        if self.may_have_losses.load(Ordering::Acquire) {
-            for changes in self.history.lock().iter_mut().filter(|changes| changes.is_lost()) {
-                if changes.mount_guards.is_empty() {
-                    changes.later_files = HashSet::default();
-                } else if changes.later_files.len() < MAX_LATER_FILE_COUNT {
-                    changes.later_files.insert(inode);
-                }
-            }
-        }
-    }
-
     /// Returns the error of a guarded removal, and counts that as a report.
-    pub fn report_guarded_removal(&self, caller: &FileSystem, source: Option<InodeNumber>) -> Error {
-        let (caller_id, process) = (caller.caller.id, caller.get_caller_process());
-        let mut writeback_error = None;
+    pub fn report_guarded_removal(&self, caller: &FileSystem, call: RemovalCall) -> Error {
+        let (RemovalCall { source, removed }, caller_id) = (call, caller.caller.id);
+        let (process, mut writeback_error) = (caller.get_caller_process(), None);
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
+            process.inspect(|process| changes.inputs.record_refusal(removed, *process));
             let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
             for (owner, guard) in &mut changes.mount_guards {
                 if let Some(process) = process
                     && guard.refuses_removal(*owner, process, source.is_some())
                 {
-                    let is_owner = process.id == owner.id;
-                    guard.has_refused_owner |= is_owner;
-                    guard.has_refused_owner_rename |= is_owner && source.is_some();
+                    if process.id == owner.id {
+                        (guard.has_refused_owner, guard.refused_inode) = (true, removed);
+                        guard.has_refused_owner_rename |= source.is_some();
+                    }
                     guard.record_refusal(CallClass::for_removal(*owner, process));
                     is_cause = true;
                 }
@@ -581,6 +658,10 @@ impl HandleStatus {
         self.0.lock().locking_process_ids.contains(&process_id)
     }
 
+    pub fn is_used_for_locks(&self) -> bool {
+        !self.0.lock().locking_process_ids.is_empty()
+    }
+
     fn record_close(&self, process_id: u32) {
         self.0.lock().locking_process_ids.retain(|id| *id != process_id);
     }
@@ -593,8 +674,9 @@ impl HandleStatus {
         let changes = self.0.lock();
         let is_lost = |transaction: &TransactionHandle| transaction.get_status() == TransactionStatus::Lost;
         if changes.is_failed || changes.has_lost_lock || changes.uncommitted.iter().any(is_lost) {
-            let message =
-                format!("handle lost a change or a lock in a fence; reopen the file (inode={inode})");
+            let message = format!(
+                "handle lost a change or a lock in a fence or a failed writeback; reopen the file (inode={inode})"
+            );
             return Err(Error::with_kind(ErrorKind::Fenced, message));
         }
         Ok(())

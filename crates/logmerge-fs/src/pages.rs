@@ -27,7 +27,7 @@ struct PageWriter {
     users: Vec<(u32, Option<CallerProcess>)>,
     /// The last transaction in which `users` have been recorded.
     recorded_transaction: Option<TransactionHandle>,
-    /// A refused writeback has reverted its pages. Its locks would make a new handle's process trust them.
+    /// A failed writeback has reverted its pages. Its locks would make a new handle's process trust them.
     has_reverted_pages: bool,
 }
 
@@ -230,7 +230,10 @@ impl File {
         if fence_count == self.to_file_system().fence_count() {
             writers.iter().for_each(|writer| writer.status.record_writeback_error(error.clone()));
             // The pages are about to revert, and a program that uses them as shared memory checks neither `msync` nor `close`.
-            if error.kind() == ErrorKind::Fenced {
+            // File locks indicate such a program. Any other may go on to `msync`, and get the error there instead of `SIGBUS`.
+            if error.kind() == ErrorKind::Fenced
+                || writers.iter().any(|writer| writer.status.is_used_for_locks())
+            {
                 for writer in &mut writers {
                     writer.status.mark_failed();
                     writer.has_reverted_pages = !writer.status.has_lost_lock();

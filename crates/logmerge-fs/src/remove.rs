@@ -7,7 +7,7 @@ use logmerge_format::{InodeNumber, InodeValue, Key, KeyKind, KeyRange};
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
-use crate::losses::Removal;
+use crate::losses::{Removal, RemovalCall};
 use crate::orphans::Cleanup;
 use crate::{ErrorKind, FileSystem, Result, UnlinkedInode};
 
@@ -37,8 +37,10 @@ impl FileSystem {
             Entry::declare_change(operation, parent, &key);
             let directory = Inode::load_directory(operation, parent)?;
             let entry = Entry::load(operation, &key, LockMode::Exclusive)?;
-            if self.shared.losses.is_removal_guarded(self, None) {
-                return Ok(Removal::Guarded { source: None });
+            self.shared.losses.check_no_lost_ancestor(self)?;
+            let call = RemovalCall { source: None, removed: Some(entry.inode) };
+            if self.shared.losses.is_removal_guarded(self, call) {
+                return Ok(Removal::Guarded(call));
             }
             check_expected_directory(operation, expected_directory, Some(entry))?;
             let removed = self.unlink_inode(operation, (&directory, name), entry, is_directory)?;

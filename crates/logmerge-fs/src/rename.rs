@@ -13,7 +13,7 @@ use logmerge_runtime::HashSet;
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
-use crate::losses::Removal;
+use crate::losses::{Removal, RemovalCall};
 use crate::orphans::Cleanup;
 use crate::remove::check_expected_directory;
 use crate::{CreateOptions, FileSystem, FileType, Owner, RenameMode, Result, UnlinkedInode};
@@ -140,8 +140,11 @@ impl FileSystem {
             if target == Some(source) {
                 return Ok(Removal::Done(RenameStep::Applied { replaced: None, moved: [None; 2] }));
             }
-            if self.shared.losses.is_removal_guarded(self, Some(source.inode)) {
-                return Ok(Removal::Guarded { source: Some(source.inode) });
+            let removed = target.filter(|_| mode != RenameMode::Exchange).map(|target| target.inode);
+            self.shared.losses.check_no_lost_ancestor(self)?;
+            let call = RemovalCall { source: Some(source.inode), removed };
+            if self.shared.losses.is_removal_guarded(self, call) {
+                return Ok(Removal::Guarded(call));
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
             let moved = [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {

@@ -1,11 +1,13 @@
 """After a fence, another login session removes the input of a lost copy.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--other-node] [--same-process]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--other-node] [--same-process [--in-place]]
   --control       the copy is synced
   --other-node    the input is removed through another mount
   --same-process  the copying process truncates the input instead
+  --in-place      it writes over the input
 """
 
+import os
 import sys
 
 from fixture.files import get_result, write_synced_file
@@ -29,7 +31,9 @@ def run_test(binary, directory, is_control):
     has_output = (remote / "b").exists()
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 60), "mount-0 was not fenced")
-    if "--same-process" in sys.argv:
+    if "--in-place" in sys.argv:
+        get_result(os.write, os.open(local / "a", os.O_WRONLY), b"new")
+    elif "--same-process" in sys.argv:
         get_result((local / "a").write_bytes, b"")
     else:
         run_command(

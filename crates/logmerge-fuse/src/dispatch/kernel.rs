@@ -3,7 +3,9 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{Attributes, Caller, CheckedItem, Credentials, InodeEvent, InodeNumber, Kernel, LockMode};
+use logmerge_fs::{
+    Attributes, Caller, CheckedItem, Credentials, InodeEvent, InodeNumber, Kernel, LockMode, LostDescriptor,
+};
 
 use crate::dispatch::MountState;
 
@@ -43,8 +45,12 @@ impl Kernel for MountState {
         self.process_ids.get_membership(caller_id).process_id
     }
 
-    async fn may_have_lost_descriptor(self: Arc<Self>, caller_id: u32, inodes: Vec<InodeNumber>) -> bool {
-        self.find_lost_descriptor(caller_id, inodes).await
+    async fn find_lost_descriptor(
+        self: Arc<Self>,
+        caller_id: u32,
+        inodes: Vec<InodeNumber>,
+    ) -> LostDescriptor {
+        self.search_descriptors(caller_id, inodes).await
     }
 
     fn get_session_id(&self, caller_id: u32) -> Option<u32> {

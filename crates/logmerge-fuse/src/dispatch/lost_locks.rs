@@ -1,4 +1,4 @@
-//! Finds out whether a process has a descriptor that lost a file lock, however it got that descriptor.
+//! Finds out whether a process or an ancestor has a descriptor that lost a file lock, however it got that descriptor.
 //!
 //! `/proc` shows a descriptor's file, but not its open file description. So a thread of this process duplicates each descriptor of
 //! the file, and calls `ioctl` on it. That request names the handle.
@@ -7,29 +7,36 @@ use std::io;
 use std::os::fd::{IntoRawFd, RawFd};
 
 use fuser::{Errno, FileHandle, ReplyIoctl};
-use logmerge_fs::InodeNumber;
+use logmerge_fs::{InodeNumber, LostDescriptor};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::{Context, MountState};
 use crate::linux::process::{ThreadStatus, wait_until_exiting};
 use crate::own_mount::OwnMount;
 
-/// `_IO('L', 0xF0)`. It succeeds unless the handle has lost a lock, and only this process may send it.
+/// `_IO('L', 0xF0)`. It fails if the handle has lost a lock, and otherwise returns whether the handle has a lock owner. Only this
+/// process may send it.
 pub(super) const CHECK_LOCK_COMMAND: u32 = 0x4CF0;
+/// Ends a search in which reused process ids form a cycle.
+const MAX_ANCESTOR_COUNT: usize = 256;
 
 impl MountState {
-    /// Whether the thread has a descriptor of one of `inodes` that lost a lock, or one that this process cannot examine.
-    pub(super) async fn find_lost_descriptor(&self, thread_id: u32, inodes: Vec<InodeNumber>) -> bool {
-        let check = move |own_mount: &OwnMount, _| check_descriptors(own_mount, thread_id, &inodes);
+    /// A descriptor of one of `inodes` that this process cannot examine counts as lost.
+    pub(super) async fn search_descriptors(
+        &self,
+        thread_id: u32,
+        inodes: Vec<InodeNumber>,
+    ) -> LostDescriptor {
+        let check = move |own_mount: &OwnMount, _| Ok(search_ancestors(own_mount, thread_id, &inodes));
         let task = tokio::spawn(self.own_mount.clone().run_own_thread(check));
         // The check waits for an `execve` of that process, which can wait for a writeback that needs the check.
         let result = tokio::time::timeout(self.file_system.environment().settings.lease, task).await;
-        !matches!(result, Ok(Ok(Ok(()))))
+        if let Ok(Ok(Ok(found))) = result { found } else { LostDescriptor::InCaller }
     }
 
     pub(super) fn answer_lock_check(&self, handle: FileHandle, reply: ReplyIoctl) {
         match self.files.get_file(&self.file_system, handle) {
-            Ok(file) if !file.has_lost_lock() => reply.ioctl(0, &[]),
+            Ok(file) if !file.has_lost_lock() => reply.ioctl(file.has_lock_owner().into(), &[]),
             _ => reply.error(Errno::EIO),
         }
     }
@@ -57,10 +64,37 @@ impl Context {
     }
 }
 
-fn check_descriptors(own_mount: &OwnMount, thread_id: u32, inodes: &[InodeNumber]) -> io::Result<()> {
+/// Stops at a process that has locked all of `inodes` again.
+fn search_ancestors(own_mount: &OwnMount, thread_id: u32, inodes: &[InodeNumber]) -> LostDescriptor {
+    let (mut inodes, mut id) = (inodes.to_vec(), thread_id);
+    for depth in 0..MAX_ANCESTOR_COUNT {
+        // A process that may not be inspected, such as `init`, belongs to a user without access to this mount.
+        if depth == 0 || std::fs::read_link(format!("/proc/{id}/cwd")).is_ok() {
+            match check_descriptors(own_mount, id, &inodes) {
+                Ok(locked_inodes) => inodes.retain(|inode| !locked_inodes.contains(inode)),
+                Err(_) if depth == 0 => return LostDescriptor::InCaller,
+                Err(_) => return LostDescriptor::InAncestor,
+            }
+        }
+        let status = procfs::process::Process::new(id as i32).and_then(|process| process.status());
+        match status.map_or(0, |status| status.ppid as u32) {
+            parent_id if parent_id != 0 && !inodes.is_empty() => id = parent_id,
+            _ => break,
+        }
+    }
+    LostDescriptor::Absent
+}
+
+/// Fails if the thread has a descriptor of one of `inodes` that lost a lock. Otherwise returns those that it has locked again.
+fn check_descriptors(
+    own_mount: &OwnMount,
+    thread_id: u32,
+    inodes: &[InodeNumber],
+) -> io::Result<Vec<InodeNumber>> {
     let is_listed = |inode: Option<InodeNumber>| inode.is_some_and(|inode| inodes.contains(&inode));
+    let mut locked_inodes = Vec::new();
     let entries = match std::fs::read_dir(format!("/proc/{thread_id}/fd")) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(locked_inodes),
         entries => entries?.flatten(),
     };
     for entry in
@@ -75,16 +109,23 @@ fn check_descriptors(own_mount: &OwnMount, thread_id: u32, inodes: &[InodeNumber
         let inode = own_mount.identify_own_inode(&duplicate, "");
         // The exit of this thread closes it. A `close` would wait for the kernel's lock of the inode, which `thread_id` may hold.
         let duplicate = duplicate.into_raw_fd();
+        if !is_listed(inode) {
+            continue;
+        }
         // SAFETY: the command has no argument.
-        if is_listed(inode) && unsafe { libc::ioctl(duplicate, CHECK_LOCK_COMMAND as _, 0) } != 0 {
-            let error = io::Error::last_os_error();
-            // That is the error of an `O_PATH` descriptor.
-            if error.raw_os_error() != Some(libc::EBADF) {
-                return Err(error);
+        match unsafe { libc::ioctl(duplicate, CHECK_LOCK_COMMAND as _, 0) } {
+            0 => {}
+            1 => locked_inodes.extend(inode),
+            _ => {
+                let error = io::Error::last_os_error();
+                // That is the error of an `O_PATH` descriptor.
+                if error.raw_os_error() != Some(libc::EBADF) {
+                    return Err(error);
+                }
             }
         }
     }
-    Ok(())
+    Ok(locked_inodes)
 }
 
 /// Before Linux 6.9, a pidfd can refer only to the first thread of a process.

@@ -163,6 +163,12 @@ impl Adapter {
         from_node_id(node_id, self.state.own_mount.root())
     }
 
+    /// Whether an unmount may send no request, and so must find every change committed.
+    fn must_commit_changes(&self) -> bool {
+        self.commit_policy == CommitPolicy::EveryChange
+            || self.state.bind_mounts.has_bind_mount(&self.state.own_mount)
+    }
+
     /// `EAGAIN` makes `fuser` ask again later, by when a fatal signal may have followed this one.
     fn interrupt_request(&self, request_id: RequestId) -> Result<(), Errno> {
         let pending_requests = self.pending_requests.lock_shard(request_id);
@@ -233,8 +239,8 @@ impl Adapter {
         let (context, _runtime_guard) =
             (Context { state: state.clone(), caller, request_id }, self.runtime.enter());
         // SQLite commits a transaction by removing its journal under an `fcntl` lock, and by default does not sync that.
-        let must_commit = is_mutation && self.commit_policy == CommitPolicy::EveryChange
-            || is_removal && context.caller.is_posix_lock_user();
+        let must_commit =
+            is_mutation && self.must_commit_changes() || is_removal && context.caller.is_posix_lock_user();
         let abort_token = must_commit.then(CancellationToken::new);
         let start_operation = || match abort_token.clone() {
             Some(token) => {

@@ -410,8 +410,7 @@ impl Filesystem for Adapter {
     }
 
     fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
-        let (owner, must_commit) =
-            (logmerge_fs::LockOwner::Posix(owner.0), self.commit_policy == CommitPolicy::EveryChange);
+        let (owner, must_commit) = (logmerge_fs::LockOwner::Posix(owner.0), self.must_commit_changes());
         // The locks of a killed process must be released too.
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
             context.discard_stores_under_lost_lock(handle).await?;
@@ -542,9 +541,7 @@ impl Filesystem for Adapter {
         if self.state.threads.barrier.block_thread(request.pid(), timeout) {
             return reply.error(Errno::EAGAIN);
         }
-        let policy = self.commit_policy;
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
-            context.commit_for_umount_command(policy).await;
             let usage = context.caller.get_usage().await;
             context.directories.pause_events_for_unmount(context.thread_id()).await;
             usage

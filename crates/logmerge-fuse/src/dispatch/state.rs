@@ -15,6 +15,7 @@ use crate::linux::process::ProcessIds;
 use crate::names::KernelNames;
 use crate::options::MountOptions;
 use crate::own_mount::OwnMount;
+use crate::session::bind_mounts::BindMounts;
 use crate::session::commits::MountCommits;
 use crate::threads::RequestThreads;
 use crate::watchdog::Watchdog;
@@ -31,6 +32,7 @@ pub struct MountState {
     pub directories: Arc<KernelDirectories>,
     pub names: KernelNames,
     pub commits: MountCommits,
+    pub bind_mounts: BindMounts,
     pub process_ids: ProcessIds,
     /// Whether the kernel counts a page as written back only once its WRITE has been answered.
     pub waits_for_writebacks: AtomicBool,
@@ -76,6 +78,7 @@ impl MountState {
                 needs_flush,
             ),
             commits: MountCommits::new(file_system.clone(), files.clone()),
+            bind_mounts: BindMounts::new()?,
             process_ids: ProcessIds::default(),
             waits_for_writebacks: AtomicBool::new(false),
             options,

@@ -133,6 +133,11 @@ impl OwnMount {
             .find(|path| self.identify_own_inode(CWD, path) == Some(inode))
     }
 
+    /// Counts this mount and its bind mounts in this process's mount namespace.
+    pub fn count_mounts(&self) -> usize {
+        self.device.get().map_or(0, |device| list_mount_points(*device).len())
+    }
+
     /// Returns the current path of the mount `mount_id`, unless it is covered or detached.
     pub fn find_mount_point(&self, mount_id: u64) -> Option<PathBuf> {
         let mount_points = list_mount_points(*self.device.get()?);

@@ -1,5 +1,6 @@
 //! The FUSE connection: its start, its features and its commits.
 
+pub mod bind_mounts;
 pub mod block_mount;
 pub mod commits;
 pub mod negotiate;

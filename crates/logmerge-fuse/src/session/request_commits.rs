@@ -1,4 +1,4 @@
-//! Commits a request's changes before its reply, on a mount that gets no request for `syncfs` or `umount`.
+//! Commits a request's changes before its reply, on a mount that gets no request for `syncfs` or `umount`, or that has a bind mount.
 //!
 //! See `journal/synchronous-commits.md`.
 

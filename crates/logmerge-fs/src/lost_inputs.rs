@@ -1,0 +1,106 @@
+//! The files from which a lost change may have been derived, and whose contents may therefore be the only copy.
+//!
+//! An **input** is a file that the session of a process with a lost change had opened for reading, or whose rename or link was lost.
+//! Each has its own timeout, which only a refused call on that file starts. So no unrelated call and no delay ends its guard.
+
+use logmerge_format::InodeNumber;
+use logmerge_runtime::{HashMap, HashSet};
+use tokio::time::Instant;
+
+use crate::losses::{CallerProcess, REMOVAL_GUARD_DURATION};
+
+/// [`RecentReads`] has at least this many of the latest opens, and at most twice as many (I12).
+const MAX_GENERATION_READS: usize = 1 << 16;
+
+/// The session id and the inode of the latest opens for reading.
+#[derive(Default)]
+pub(crate) struct RecentReads {
+    current: HashSet<(u32, InodeNumber)>,
+    previous: HashSet<(u32, InodeNumber)>,
+}
+
+impl RecentReads {
+    pub fn record_read(&mut self, session_id: u32, inode: InodeNumber) {
+        if self.current.len() >= MAX_GENERATION_READS {
+            self.previous = std::mem::take(&mut self.current);
+        }
+        self.current.insert((session_id, inode));
+    }
+}
+
+#[derive(Default)]
+struct Input {
+    /// The sessions that have read it. Empty if it counts for every session.
+    session_ids: Vec<u32>,
+    first_refusal_time: Option<Instant>,
+}
+
+impl Input {
+    fn is_of_session(&self, session_id: u32) -> bool {
+        self.session_ids.is_empty() || self.session_ids.contains(&session_id)
+    }
+}
+
+/// The inputs of one lost transaction.
+#[derive(Default)]
+pub(crate) struct LostInputs {
+    inputs: HashMap<InodeNumber, Input>,
+    /// The processes whose loss no commit has reported, and whether a call of theirs has been refused.
+    owners: HashMap<CallerProcess, bool>,
+}
+
+impl LostInputs {
+    pub fn count_inputs(&self) -> usize {
+        self.inputs.len()
+    }
+
+    pub fn add_owners(&mut self, owners: impl Iterator<Item = CallerProcess>, reads: &RecentReads) {
+        let mut session_ids = HashSet::default();
+        for owner in owners {
+            self.owners.entry(owner).or_default();
+            session_ids.insert(owner.session_id);
+        }
+        let reads = reads.previous.iter().chain(&reads.current);
+        for (session_id, inode) in reads.filter(|(session_id, _)| session_ids.contains(session_id)) {
+            let input = self.inputs.entry(*inode).or_default();
+            if !input.session_ids.contains(session_id) {
+                input.session_ids.push(*session_id);
+            }
+        }
+    }
+
+    /// Adds inodes that have lost a name, and may have only an old one left.
+    pub fn add_renamed_inodes(&mut self, inodes: impl Iterator<Item = InodeNumber>) {
+        if !self.owners.is_empty() {
+            self.inputs.extend(inodes.map(|inode| (inode, Input::default())));
+        }
+    }
+
+    /// Removes the owners to which a commit has reported the loss.
+    pub fn remove_owners(&mut self, is_reported: impl Fn(&CallerProcess) -> bool) {
+        self.owners.retain(|owner, _| !is_reported(owner));
+        if self.owners.is_empty() {
+            *self = Self::default();
+        }
+    }
+
+    /// Whether `caller` must not destroy the contents of `inode`. The inputs of its own loss count only if `includes_own_inputs`,
+    /// and until one of its calls has been refused.
+    pub fn is_guarded(&self, inode: InodeNumber, caller: CallerProcess, includes_own_inputs: bool) -> bool {
+        self.inputs.get(&inode).is_some_and(|input| {
+            input.first_refusal_time.is_none_or(|time| time.elapsed() <= REMOVAL_GUARD_DURATION)
+                && self.owners.iter().any(|(owner, is_refused)| {
+                    input.is_of_session(owner.session_id)
+                        && (owner.id != caller.id || includes_own_inputs && !is_refused)
+                })
+        })
+    }
+
+    /// Records that a call of `caller`, which would have destroyed `inode`, has been refused.
+    pub fn record_refusal(&mut self, inode: Option<InodeNumber>, caller: CallerProcess) {
+        if let Some(input) = inode.and_then(|inode| self.inputs.get_mut(&inode)) {
+            input.first_refusal_time.get_or_insert_with(Instant::now);
+        }
+        self.owners.entry(caller).and_modify(|is_refused| *is_refused = true);
+    }
+}

@@ -1,0 +1,7 @@
+# An idle descriptor that has lost a lock fails other processes' stores through mappings
+
+Script and test: `clients/idle-lost-lock-fails-other-mappings`, an expected failure. It is the cost of [refusing the stores of a process that lost its lock](clients-lost-lock-mapped-store-overwrites.md).
+
+**Cause.** All mappings of a file share its pages. Linux's `fuse_page_mkwrite` sends no request, and `fuse_write_file_get` picks any mapped handle for the writeback. So the mount cannot tell whose store a page has.
+
+**Open.** Accepting such a writeback would let the former holder overwrite synced data. Exempting a holder that `/proc` shows without a mapping was not built: SQLite's idle connections have one.

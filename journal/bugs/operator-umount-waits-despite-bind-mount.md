@@ -1,0 +1,9 @@
+# `umount` waited through a store outage although a bind mount remained
+
+Script and test: `operator/umount-waits-despite-bind-mount`, which b1c06c7 passes. Found by comparing the promises of 0.2.0 with [the first fix for K12](known-k12-syncfs-and-umount-commit-nothing.md), which caused it.
+
+**Cause.** The mount committed in each STATFS of a thread named `umount`.
+
+**Fix.** That is removed. [Changes commit before they return while a bind mount exists](known-k12-system-calls-commit-nothing.md) instead.
+
+**Cost.** `umount` no longer commits if only another mount namespace keeps the file system, as in 0.2.0. The process keeps running, and commits within `commit_interval`.
