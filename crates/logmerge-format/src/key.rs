@@ -6,6 +6,7 @@
 use std::cmp::Ordering;
 use std::fmt;
 use std::hash::{Hash, Hasher};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
@@ -285,6 +286,31 @@ impl KeyRange {
         self.start.clone()..self.end.clone()
     }
 
+    /// Returns the inodes that may have a key in this range, in order. A range that leaves a zone can omit the inodes between its bounds,
+    /// and include others.
+    pub fn list_inode_ranges(&self) -> Vec<RangeInclusive<u64>> {
+        // Zones are numbered across groups.
+        let locate_bound = |key: &Key| {
+            let [zone, high, low] = [0, 1, 2].map(|offset| key.head[KEY_GROUP_BYTES + offset]);
+            let index = if zone > DATA_ZONE { u16::MAX } else { u16::from_be_bytes([high, low]) };
+            (2 * key.group().0 + u64::from(zone.min(DATA_ZONE)), index)
+        };
+        let to_inode = |(zone_number, index): (u64, u16)| ((zone_number / 2) << u16::BITS) | u64::from(index);
+        let (start, end) = (locate_bound(&self.start), locate_bound(&self.end));
+        let (mut first, mut last) = (to_inode(start), to_inode(end));
+        if end.0 > start.0 + 1 {
+            first = first.min(to_inode((start.0 + 1, 0)));
+            last = last.max(to_inode((end.0 - 1, u16::MAX)));
+        } else if end.0 > start.0 && self.start.group() == self.end.group() {
+            let (group_first, group_last) = (to_inode((start.0, 0)), to_inode((start.0, u16::MAX)));
+            if last < first {
+                return vec![group_first..=last, first..=group_last];
+            }
+            (first, last) = (group_first, group_last);
+        }
+        vec![first..=last]
+    }
+
     pub fn for_all_keys() -> Self {
         Self::new(Key::minimum(), Key::maximum())
     }
@@ -393,5 +419,23 @@ impl KeyRange {
 impl fmt::Debug for KeyRange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "[{}, {})", self.start, self.end)
+    }
+}
+
+#[test]
+fn inode_ranges_hold_exactly_the_inodes_with_a_key_between_the_bounds() {
+    let inodes = [0, 1, 2].into_iter().flat_map(|group| [0, 7, 9, 65_535].map(|index| (group << 16) | index));
+    let keys =
+        inodes.clone().map(InodeNumber).flat_map(|inode| [Key::for_inode(inode), Key::for_data(inode, 0)]);
+    for start in keys.clone().chain([Key::minimum()]) {
+        for end in keys.clone().chain([Key::maximum()]).filter(|end| *end > start) {
+            let range = KeyRange::new(start.clone(), end.clone());
+            let covered_keys = keys.clone().filter(|key| (&start..=&end).contains(&key));
+            let expected = Vec::from_iter(covered_keys.map(|key| key.parse_fields().unwrap().inode.0));
+            for inode in inodes.clone() {
+                let is_listed = range.list_inode_ranges().iter().any(|range| range.contains(&inode));
+                assert_eq!(is_listed, expected.contains(&inode), "range={range:?}, inode={inode}");
+            }
+        }
     }
 }

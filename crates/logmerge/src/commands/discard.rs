@@ -10,7 +10,7 @@ use crate::options::GlobalOptions;
 use crate::process::print_line;
 use crate::progress::wait_with_progress;
 
-const HELP: &str = "Without --confirm it changes nothing, and prints the affected key ranges and a code.
+const HELP: &str = "Without --confirm it changes nothing, and prints the affected ranges of keys and inodes, and a code.
 Discarding cannot be undone: files in those ranges may be missing, outdated or partly zeros. It ends with a fence of
 every client, so stop the writers first. If it is interrupted, repeat it.
 
@@ -82,6 +82,7 @@ async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::R
         .await?;
         let mut failed_inodes = Vec::new();
         for inode in report.inconsistent_files {
+            print_line(format!("correcting the stored length of a damaged file (inode={inode})"))?;
             if let Err(error) = file_system.repair_stored_length(inode).await {
                 eprintln!("repair failed: {error} (inode={inode})");
                 failed_inodes.push(inode.0);
@@ -100,5 +101,11 @@ fn print_loss(loss: &LostMetadata) -> anyhow::Result<()> {
     print_line(format!(
         "lost {tree} tree node (segment_id={segment_id}, block_index={block_index}, item_count={item_count})"
     ))?;
-    loss.key_ranges.iter().try_for_each(|range| print_line(format!("  keys {range:?}")))
+    for range in &loss.key_ranges {
+        print_line(format!("  keys {range:?}"))?;
+        for inodes in range.list_inode_ranges() {
+            print_line(format!("    inodes {} to {}", inodes.start(), inodes.end()))?;
+        }
+    }
+    Ok(())
 }
