@@ -45,7 +45,7 @@ pub enum StoreRequest {
     /// A `Read` for a caller that does not hedge. It fails if the disk returns no block for a lease.
     Fetch { generation_nonce: u64, ids: Vec<BlockId> },
     /// A `List` of one segment, whose answer acknowledges the listed blocks under `epoch`.
-    Confirm { epoch: u64, segment_id: SegmentId },
+    Confirm { generation_nonce: u64, epoch: u64, segment_id: SegmentId },
     /// Answered by `BlockRange`.
     ReadRange { id: BlockId, bytes: std::ops::Range<u32> },
 }

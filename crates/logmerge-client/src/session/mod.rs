@@ -150,7 +150,7 @@ pub(crate) async fn find_first_leader(shared: &Shared) -> Result<LeaderConnectio
         result
     };
     let search = future::select_all((0..server_count).map(|index| probe(index).boxed()));
-    report_during_search(&shared.transport, search).await.0
+    report_during_search(shared, search).await.0
 }
 
 /// Probes every server, each after the delay that `get_delay` returns for its index.
@@ -168,7 +168,7 @@ async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Durati
             }
         })
     });
-    report_during_search(&shared.transport, future::select_all(probes)).await.0
+    report_during_search(shared, future::select_all(probes)).await.0
 }
 
 /// Runs one registration after another until the client is closed.

@@ -1,22 +1,25 @@
-//! Tells a follower that the client cannot reach the leader, so that the servers move the leadership.
+//! Tells the followers that the client cannot reach the leader, so that the servers move the leadership.
 
 use std::convert::Infallible;
 
 use futures::future::{join_all, select_ok};
 use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse};
-use logmerge_rpc::{RpcClient, Service, Transport};
+use logmerge_rpc::{RpcClient, Service};
 use tokio::time::sleep;
 
+use crate::client::Shared;
+
 /// Runs `search` for a leader, and reports the servers that do not answer meanwhile.
-pub(super) async fn report_during_search<T>(transport: &Transport, search: impl Future<Output = T>) -> T {
+pub(super) async fn report_during_search<T>(shared: &Shared, search: impl Future<Output = T>) -> T {
     tokio::select! {
         biased;
         output = search => output,
-        never = Box::pin(report_unreachable_servers(transport)) => match never {},
+        never = Box::pin(report_unreachable_servers(shared)) => match never {},
     }
 }
 
-async fn report_unreachable_servers(transport: &Transport) -> Infallible {
+async fn report_unreachable_servers(shared: &Shared) -> Infallible {
+    let transport = &shared.transport;
     let (lease, addresses) = (transport.environment().settings.lease, transport.server_addresses());
     let call_server = |server_index: u32, request: ServerRequest| async move {
         let address = &addresses[server_index as usize];
@@ -36,12 +39,15 @@ async fn report_unreachable_servers(transport: &Transport) -> Infallible {
         // Longer than a failover.
         sleep(lease / 4).await;
         // A server that answers both before and after the others' timeouts shows that the client was not cut off from all.
-        let Ok((reachable_index, _)) = select_ok(ping_servers()).await else { continue };
-        let server_indexes =
-            Vec::from_iter(join_all(ping_servers()).await.into_iter().filter_map(Result::err));
+        if select_ok(ping_servers()).await.is_err() {
+            continue;
+        }
+        let results = join_all(ping_servers()).await;
+        let server_indexes = Vec::from_iter(results.iter().filter_map(|result| result.err()));
         if !server_indexes.is_empty() {
-            let _ = call_server(reachable_index, ServerRequest::ReportUnreachableServers { server_indexes })
-                .await;
+            let client_id = shared.state.lock().client_id;
+            let request = ServerRequest::ReportUnreachableServers { client_id, server_indexes };
+            join_all(results.into_iter().flatten().map(|index| call_server(index, request.clone()))).await;
         }
     }
 }

@@ -57,6 +57,13 @@ pub enum WitnessRequest {
         expected: Option<WitnessRecord>,
         record: WitnessRecord,
     },
+    /// From the leader of a verified generation, whose log accounts for `expected`. If the store has that record, it accepts
+    /// the writes of the generation of `record` from now on, unless it has diverged from `generations`.
+    AcceptGeneration {
+        expected: Option<WitnessRecord>,
+        record: WitnessRecord,
+        generations: Vec<ServedGeneration>,
+    },
     /// From the coordinator of a confirmed rollback. Replaces a record of an earlier term, unless the store has a leader.
     AcceptRollback {
         record: WitnessRecord,
@@ -69,6 +76,8 @@ pub enum WitnessRequest {
 pub struct WitnessReport {
     pub store_id: StoreId,
     pub record: Option<WitnessRecord>,
+    /// Of the generation whose writes the store accepts, or zero.
+    pub accepted_nonce: u64,
     /// The time since a leader with a quorum last answered this process.
     pub leader_silence: Option<Duration>,
 }

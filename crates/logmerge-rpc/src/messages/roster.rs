@@ -3,6 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
+use logmerge_format::ClientId;
 use serde::{Deserialize, Serialize};
 
 /// A voter's index, or the id of one registration of a shard server. The latter is never reused.
@@ -66,11 +67,11 @@ pub struct ServerProbe {
     pub feed_source: Option<String>,
 }
 
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ServerProbeAnswer {
     pub applied_index: u64,
     pub is_draining: bool,
-    /// A client reaches this voter, but not the leader.
-    pub requests_leadership: bool,
+    /// The clients that reach this voter, but not the leader. `None` stands for those that are not registered.
+    pub partitioned_client_ids: Vec<Option<ClientId>>,
     pub load: ShardLoad,
 }

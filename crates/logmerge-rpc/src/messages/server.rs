@@ -36,8 +36,8 @@ pub enum ServerRequest {
         record: Option<WitnessRecord>,
         accepted_nonce: u64,
     },
-    /// From a client that finds no leader, to a server that it reaches. Answered by `Done`.
-    ReportUnreachableServers { server_indexes: Vec<u32> },
+    /// From a client that finds no leader, to each server that it reaches. Answered by `Done`.
+    ReportUnreachableServers { client_id: Option<ClientId>, server_indexes: Vec<u32> },
     /// Answered by `LedgerPage`.
     ReadLedger { store_id: StoreId, first_segment_id: u64 },
     /// Answered by `LedgerChanges`.

@@ -78,7 +78,7 @@ impl ServerContext {
         ServerProbeAnswer {
             applied_index: self.state.applied_index(),
             is_draining: false,
-            requests_leadership: false,
+            partitioned_client_ids: Vec::new(),
             load: self.load.get_load(),
         }
     }

@@ -24,7 +24,7 @@ use logmerge_raft::{Leadership, NotLeader, Replica, ReplicaError};
 use logmerge_rpc::messages::{ClientMessage, HostSpec, ServerId, ServerMessage};
 use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport, resume_panic};
 use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
 
@@ -79,7 +79,7 @@ struct Node {
     /// Set before `leader`, which waits for the verification of the generation.
     witnesses: RwLock<Weak<Witnesses>>,
     leader_started: Notify,
-    transfer_limiter: TransferLimiter,
+    transfer_limiter: Mutex<TransferLimiter>,
     unreachable_report: UnreachableReport,
     /// Run the leader's side of relayed sessions.
     session_threads: ThreadPool<TaskThread>,
@@ -161,7 +161,7 @@ impl Server {
                 relay_threads: ThreadPool::start(executor, "relay", relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,
                 leader_started: Notify::new(),
-                transfer_limiter: TransferLimiter::default(),
+                transfer_limiter: Mutex::default(),
                 unreachable_report: UnreachableReport::default(),
                 transport,
                 server_index,
@@ -266,6 +266,7 @@ impl Node {
                 leader.monitor_server_lag(),
                 leader.monitor_quorum_round_trip(),
                 leader.probe_reporting_stores(),
+                witnesses.announce_generation(),
                 leader.extend_revocations_during_store_outages(&witnesses),
             )
         };

@@ -91,8 +91,8 @@ impl Node {
                 let timeout = self.transport.environment().settings.lease / 10;
                 Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses, timeout).await))
             }
-            (ServerRequest::ReportUnreachableServers { server_indexes }, _) => {
-                self.record_unreachable_leader(&server_indexes);
+            (ServerRequest::ReportUnreachableServers { client_id, server_indexes }, _) => {
+                self.record_unreachable_leader(client_id, &server_indexes);
                 Ok(ServerResponse::Done)
             }
             (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
@@ -102,7 +102,7 @@ impl Node {
             (ServerRequest::ProbeServer(probe), _) => {
                 self.context.check_probe(&probe)?;
                 let mut answer = self.context.answer_probe(&probe).await;
-                answer.requests_leadership = self.take_unreachable_report(probe.leader_index);
+                answer.partitioned_client_ids = self.take_unreachable_report(probe.leader_index);
                 Ok(ServerResponse::ProbeAnswer(answer))
             }
             (ServerRequest::GetStatus, None)

@@ -161,6 +161,44 @@ impl Witnesses {
         }
     }
 
+    /// Makes the stores that cannot connect to this server accept the writes of its generation, which must have been verified.
+    pub(super) async fn announce_generation(&self) -> Result<(), NotLeader> {
+        let addresses = self.leadership.read(|state| state.cluster_map().store_addresses.clone());
+        let announcements =
+            addresses.iter().map(|(id, address)| self.announce_generation_to_store(*id, address));
+        try_join_all(announcements).await.map(drop)
+    }
+
+    /// Returns when the store has accepted the generation, or no longer has `address`.
+    async fn announce_generation_to_store(
+        &self,
+        store_id: StoreId,
+        address: &String,
+    ) -> Result<(), NotLeader> {
+        let lease = self.transport.environment().settings.lease;
+        let client = RpcClient::<_, WitnessReport>::new(self.transport.clone(), address, Service::Witness);
+        while self
+            .leadership
+            .read(|state| state.cluster_map().store_addresses.get(&store_id) == Some(address))
+        {
+            // A store that can connect has asked for the generation by then.
+            sleep(lease / 5).await;
+            let result = client.call(&WitnessRequest::GetReport, lease).await;
+            let Some(report) = result.ok().filter(|report| report.store_id == store_id) else { continue };
+            if report.accepted_nonce == self.leadership.generation_nonce() {
+                break;
+            }
+            self.check_record(store_id, report.record).await?;
+            let request = WitnessRequest::AcceptGeneration {
+                expected: report.record,
+                record: self.create_record().await?,
+                generations: self.leadership.list_served_generations().await,
+            };
+            _ = client.call(&request, lease).await;
+        }
+        Ok(())
+    }
+
     async fn maintain_record(&self, store_id: StoreId, address: &str) -> Result<(), NotLeader> {
         let lease = self.transport.environment().settings.lease;
         let client = RpcClient::<_, WitnessReport>::new(self.transport.clone(), address, Service::Witness);

@@ -149,6 +149,8 @@ pub(super) struct Admission {
     outstanding_bytes: u64,
     /// The clients that may hold credit of an earlier leader.
     pub unreported_client_count: u64,
+    /// In this tick, a request did not fit beside the credit that those clients may hold.
+    pub is_waiting_for_reports: bool,
     pending: Vec<CreditRequest>,
     /// The clients whose requests, in this tick, would have fit without the outstanding credit.
     space_waiter_ids: Vec<ClientId>,
@@ -169,6 +171,7 @@ impl Admission {
             accounts: BTreeMap::new(),
             outstanding_bytes: 0,
             unreported_client_count: 0,
+            is_waiting_for_reports: false,
             pending: Vec::new(),
             space_waiter_ids: Vec::new(),
             delay_time: Duration::ZERO,
@@ -231,6 +234,7 @@ impl Admission {
         }
         self.is_merge_requested |= pressure > 0.0 && !load.is_merge_paused;
         self.space_waiter_ids.clear();
+        self.is_waiting_for_reports = false;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|request| !self.try_answer(request, load, now));
         self.pending = pending;
@@ -329,6 +333,7 @@ impl Admission {
 
         // Those clients report or are fenced within 1.1 leases.
         if unreported_bytes > 0 {
+            self.is_waiting_for_reports = true;
             return None;
         }
 

@@ -289,6 +289,13 @@ impl SessionService {
         self.context.state.lock().handle_unreachable_report(self.context.get_time());
     }
 
+    /// Postpones the fence of a client that is known to run, and cannot reach this leader.
+    pub fn restart_lease(&self, client_id: ClientId) {
+        if let Some(lease) = self.context.get_lease(client_id) {
+            lease.lock().extend_after_pause(self.context.get_time());
+        }
+    }
+
     /// Whether the client has opened a stream in this term.
     pub fn has_client_connected(&self, client_id: ClientId) -> bool {
         self.context.get_lease(client_id).is_some_and(|lease| lease.lock().stream_number.is_some())

@@ -375,6 +375,8 @@ impl SoftState {
             let oldest_time = wait_times.entry(client_id).or_insert(start_time);
             *oldest_time = start_time.min(*oldest_time);
         }
+        let are_reports_awaited = self.admission.is_waiting_for_reports
+            || self.clients.values().any(|client| !client.deferred.is_empty());
         let mut due = Vec::new();
         for (&client_id, client) in &mut self.clients {
             let wait = awaited_clients.get(&client_id);
@@ -395,8 +397,8 @@ impl SoftState {
             let revocation_time = lock_time.into_iter().chain(wait_times.get(&client_id).copied()).min();
             let mut lease = client.lease.lock();
             lease.check_revocation_deadline(now, revocation_time);
-            let is_unreported = self.unreported_ids.contains(&client_id);
-            if lease.is_fence_due(now, is_unreported || revocation_time.is_some()) {
+            let is_report_awaited = are_reports_awaited && self.unreported_ids.contains(&client_id);
+            if lease.is_fence_due(now, is_report_awaited || revocation_time.is_some()) {
                 lease.mark_fence_proposed();
                 due.push(client_id);
             }

@@ -1,7 +1,7 @@
 //! Raises the epoch of durable writes without sending their blocks again.
 //!
 //! A store that lists a block in answer to `Confirm` acknowledges it under that epoch, as it would in answer to a
-//! repeated `Write`: it lists only synced blocks, and an id has only one content (I6). So I1 holds as for a new write.
+//! repeated `Write`: it lists only synced blocks, and in one generation an id has only one content (I6). So I1 holds as for a new write.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -64,7 +64,11 @@ impl BlockClient {
     async fn confirm_write(&self, placement: &Placement, write: &mut SegmentWrite) -> Result<(), BlockError> {
         let segment_id = write.segment_id;
         let group = placement.map.get_group(segment_id);
-        let request = StoreRequest::Confirm { epoch: group.epoch, segment_id };
+        let request = StoreRequest::Confirm {
+            generation_nonce: self.get_generation_nonce(),
+            epoch: group.epoch,
+            segment_id,
+        };
         let mut responses = FuturesUnordered::new();
         for replica in placement.order_replicas(segment_id, 0) {
             responses.push(replica.call(&request).map(move |response| (replica, response)));

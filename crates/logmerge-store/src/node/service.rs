@@ -59,8 +59,9 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
                 result = state.storage.write_blocks(blocks) => result.map(|()| StoreResponse::Durable { is_epoch_stale }),
             }
         }
-        StoreRequest::Confirm { epoch, segment_id } => {
+        StoreRequest::Confirm { generation_nonce, epoch, segment_id } => {
             check_registration(state)?;
+            state.check_generation(generation_nonce)?;
             state.observe_epoch(epoch)?;
             Ok(StoreResponse::BlockIndexes(vec![state.storage.list_intact_blocks(segment_id)]))
         }

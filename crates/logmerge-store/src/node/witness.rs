@@ -106,7 +106,12 @@ impl Witness {
 impl NodeState {
     fn create_witness_report(&self) -> WitnessReport {
         let leader_silence = self.witness.leader_answer_time.lock().map(|time| time.elapsed());
-        WitnessReport { store_id: self.store_id, record: *self.witness.record.lock(), leader_silence }
+        WitnessReport {
+            store_id: self.store_id,
+            record: *self.witness.record.lock(),
+            accepted_nonce: self.witness.accepted_nonce.load(Ordering::SeqCst),
+            leader_silence,
+        }
     }
 
     async fn replace_record(&self, expected: Option<WitnessRecord>, record: WitnessRecord) {
@@ -133,6 +138,12 @@ impl NodeState {
                     self.replace_record(expected, record).await;
                 }
             }
+            WitnessRequest::AcceptGeneration { expected, record, generations } => {
+                if *self.witness.record.lock() == expected {
+                    self.join_generation(record.generation_nonce, Some(generations)).await;
+                    self.replace_record(expected, record).await;
+                }
+            }
             WitnessRequest::AcceptRollback { record, generations } => {
                 let report = self.create_witness_report();
                 if !report.has_leader(self.get_lease())
@@ -148,10 +159,26 @@ impl NodeState {
         self.create_witness_report()
     }
 
+    /// Handles the contact with a leader that has accepted this store's record. `generations` is `None` if the store has
+    /// accepted `generation_nonce` before.
+    async fn join_generation(&self, generation_nonce: u64, generations: Option<Vec<ServedGeneration>>) {
+        *self.witness.leader_answer_time.lock() = Some(Instant::now());
+        if let Some(generations) = generations {
+            self.accept_generations(generations).await;
+            self.witness.accepted_nonce.store(generation_nonce, Ordering::SeqCst);
+        }
+        self.block_client.set_generation_nonce(generation_nonce);
+        if self.is_index_outdated.load(Ordering::SeqCst) {
+            self.reload_requested.notify_one();
+        }
+    }
+
     /// Stops the store if it has diverged from `generations`, and otherwise stores their nonces.
     async fn accept_generations(&self, generations: Vec<ServedGeneration>) {
+        let permit = self.witness.write_permit.clone().lock_owned().await;
         let record = *self.witness.record.lock();
         let find_diverged_generation = self.storage.run_blocking(move |storage| {
+            let _permit = permit;
             let nonces = KnownNonces::load(storage.disk());
             let generation = record.and_then(|record| nonces.find_diverged_generation(record, &generations));
             if generation.is_none()
@@ -209,15 +236,8 @@ impl NodeState {
             };
             let result = self.server_client.call_with_current_request(create_request).await;
             if let Ok(ServerResponse::CommittedPosition { record: leader_record, generations }) = result {
-                *self.witness.leader_answer_time.lock() = Some(Instant::now());
-                if leader_record.generation_nonce != accepted_nonce {
-                    self.accept_generations(generations).await;
-                    self.witness.accepted_nonce.store(leader_record.generation_nonce, Ordering::SeqCst);
-                }
-                self.block_client.set_generation_nonce(leader_record.generation_nonce);
-                if self.is_index_outdated.load(Ordering::SeqCst) {
-                    self.reload_requested.notify_one();
-                }
+                let nonce = leader_record.generation_nonce;
+                self.join_generation(nonce, (nonce != accepted_nonce).then_some(generations)).await;
                 return (record, leader_record);
             }
             tracing::error!(store_id = self.store_id.0, ?result, "exchange log position failed");

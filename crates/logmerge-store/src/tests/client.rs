@@ -179,3 +179,31 @@ async fn flush_raises_the_epoch_only_when_a_majority_holds_the_blocks() {
         }
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn store_that_missed_a_restore_confirms_no_abandoned_block() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    let replace_disk = async |cluster: &mut Cluster, store_index: u32| {
+        cluster.stop_store(store_index).await;
+        cluster.disks[store_index as usize] = SimulatedDisk::new(0);
+        cluster.start_store(store_index).await;
+        sleep(LEASE).await;
+    };
+    let abandoned_block = cluster.publish_segments(1).await[0];
+    cluster.network.partition_hosts("store2", "server");
+    cluster.lock_leader().segments.clear();
+    cluster.lock_leader().restore_count += 1;
+    replace_disk(&mut cluster, 0).await;
+    replace_disk(&mut cluster, 1).await;
+    cluster.client.set_generation_nonce(2);
+
+    let mut writer = cluster.create_writer();
+    let blocks = write_blocks(&mut writer, 20, MAX_BLOCK_BYTES).await;
+    assert_eq!(blocks[0].id, abandoned_block.id);
+    sleep(LEASE).await;
+    replace_disk(&mut cluster, 0).await;
+    let epoch = writer.flush().await.unwrap()[0].epoch;
+    assert_eq!(epoch, cluster.lock_leader().map.epoch);
+    cluster.stop_store(1).await;
+    cluster.assert_readable(&blocks).await;
+}

@@ -24,6 +24,7 @@ const PAGE_SEGMENT_COUNT: u64 = 2;
 pub struct LeaderState {
     pub map: ClusterMap,
     pub version: u64,
+    pub restore_count: u64,
     /// By segment id.
     pub segments: Vec<SegmentState>,
     pub reports: BTreeMap<StoreId, StoreReport>,
@@ -78,7 +79,7 @@ impl LeaderState {
             ServerRequest::ExchangePosition { .. } => {
                 let record = logmerge_rpc::messages::WitnessRecord {
                     position: Default::default(),
-                    generation_nonce: 1,
+                    generation_nonce: 1 + self.restore_count,
                     time: std::time::UNIX_EPOCH,
                     store_count: self.map.store_addresses.len() as u32,
                 };

@@ -18,12 +18,13 @@ use logmerge_rpc::messages::{
 };
 use logmerge_rpc::{RpcClient, Service};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 
 use self::feed_tree::{FeedNode, plan_feed_tree};
 use self::member_health::{MemberHealth, ROUNDS_PER_LEASE, compute_delay_limit};
 use super::ServerContext;
+use super::unreachable_leader::LeadershipRequests;
 use crate::{ClusterState, Command};
 
 #[derive(Clone, Debug)]
@@ -51,8 +52,8 @@ pub(crate) struct Roster {
     /// The members other than the leader.
     peers: Mutex<BTreeMap<ServerId, Peer>>,
     server_registered: Notify,
-    /// Gets the index of each voter whose answer has `requests_leadership`.
-    pub(super) leadership_requests: watch::Sender<u32>,
+    /// The `partitioned_client_ids` of the voters' answers, until the leader takes them.
+    pub(super) leadership_requests: Mutex<LeadershipRequests>,
 }
 
 impl Roster {
@@ -62,7 +63,7 @@ impl Roster {
             leadership,
             peers: Mutex::default(),
             server_registered: Notify::new(),
-            leadership_requests: watch::Sender::new(0),
+            leadership_requests: Mutex::default(),
         };
         roster.update_peers(MemberHealth::for_existing_member);
         roster
@@ -150,12 +151,12 @@ impl Roster {
     }
 
     fn finish_probe(&self, id: ServerId, answer: Option<ServerProbeAnswer>) {
-        self.peers.lock().entry(id).and_modify(|peer| peer.health.finish_probe(answer));
         if let Some(index) = id.voter_index()
-            && answer.is_some_and(|answer| answer.requests_leadership)
+            && let Some(answer) = answer.as_ref().filter(|answer| !answer.partitioned_client_ids.is_empty())
         {
-            self.leadership_requests.send_replace(index);
+            self.leadership_requests.lock().entry(index).or_default().extend(&answer.partitioned_client_ids);
         }
+        self.peers.lock().entry(id).and_modify(|peer| peer.health.finish_probe(answer));
     }
 
     fn finish_round(&self) {
