@@ -91,6 +91,15 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems.extend(
         status.stores.iter().filter_map(|store| describe_store_problem(store, active_count, settings)),
     );
+    problems.extend(status.store_partitions.iter().map(|partition| {
+        format!(
+            "Store {} is unreachable for client {} ({}), whose commits wait if another store stops. Check the network and \
+             the firewalls between them.",
+            partition.store_index,
+            partition.client_id,
+            partition.client_name.escape_debug()
+        )
+    }));
     problems.extend(status.refused_peers.iter().map(|RefusedPeer { role, host, reason }| {
         format!("The leader has refused a {role} on {host}: {reason}. {REFUSAL_ADVICE}")
     }));
@@ -300,6 +309,7 @@ mod tests {
             |status| status.unreachable_hosts.push(Default::default()),
             "client 0 () could not reach",
         );
+        assert_problem(|status| status.store_partitions.push(Default::default()), "unreachable for client 0");
         assert_problem(|status| status.space.capacity_bytes = 1000, "add a store");
         assert_problem(|status| status.backlog.trees = 7000, "throttled");
         assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");

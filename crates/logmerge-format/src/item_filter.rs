@@ -1,8 +1,11 @@
 //! Which items of an inode a log tree may hold. A filter has false positives, but no false negatives.
 
-use serde::{Deserialize, Serialize};
+use std::cmp::Reverse;
 
-use crate::{AppendReceipt, InodeNumber, Key, KeyKind, KeyRange};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::{AppendReceipt, InodeNumber, Key, KeyKind, KeyRange, Sequence};
 
 /// Without this bit a filter matches every item, as do the index rows of format versions 1 and 2.
 const IS_SELECTIVE: u64 = 1;
@@ -14,6 +17,8 @@ const COUNT_BITS: u32 = 2;
 const SHIFT_BITS: u32 = 6;
 const MAX_BLOCK_COUNT: u64 = (1 << COUNT_BITS) - 1;
 const MAX_CHUNK_INDEX: u64 = u64::MAX >> (FLAG_BITS + COUNT_BITS + SHIFT_BITS);
+/// The most filters that a commit summary has for one inode, and a view for one inode and tree.
+const MAX_INODE_FILTERS: usize = 8;
 
 /// Always matches the inode item and the symlink target.
 ///
@@ -62,7 +67,7 @@ impl ItemFilter {
     }
 
     /// The indexes of the first and last chunk that a selective filter matches.
-    fn get_chunk_range(self) -> Option<(u64, u64)> {
+    pub fn get_chunk_range(self) -> Option<(u64, u64)> {
         let (block_count, remaining_bits) = split_bits(self.0 >> FLAG_BITS, COUNT_BITS);
         let (shift, first_block) = split_bits(remaining_bits, SHIFT_BITS);
         let first = first_block.saturating_mul(1 << shift);
@@ -82,6 +87,30 @@ impl ItemFilter {
         let ranges = self.get_chunk_range().into_iter().chain(other.get_chunk_range());
         let chunks = ranges.reduce(|left, right| (left.0.min(right.0), left.1.max(right.1)));
         Self::new(split_bits(self.0 | other.0, FLAG_BITS).0, chunks)
+    }
+
+    /// Joins the filters of one inode, except at the widest gaps between their chunks. Each result has the highest sequence
+    /// of its parts.
+    pub fn join_filters(filters: impl Iterator<Item = (Self, Sequence)>) -> SmallVec<[(Self, Sequence); 4]> {
+        let mut filters = SmallVec::<[_; 4]>::from_iter(filters);
+        filters.sort_by_key(|(filter, _)| filter.get_chunk_range());
+        // The chunk count of each gap, and the index of the filter after it.
+        let (mut gaps, mut end_index) = (Vec::new(), None::<u64>);
+        for (index, (filter, _)) in filters.iter().enumerate() {
+            let Some((first, last)) = filter.get_chunk_range() else { continue };
+            gaps.extend(end_index.filter(|end| *end < first).map(|end| (Reverse(first - end), index)));
+            end_index = end_index.max(Some(last.saturating_add(1)));
+        }
+        gaps.sort_unstable();
+        gaps.truncate(MAX_INODE_FILTERS - 1);
+        let mut joined = SmallVec::<[(Self, Sequence); 4]>::new();
+        for (index, (filter, sequence)) in filters.into_iter().enumerate() {
+            match joined.last_mut().filter(|_| gaps.iter().all(|gap| gap.1 != index)) {
+                Some(last) => *last = (last.0.union(filter), last.1.max(sequence)),
+                None => joined.push((filter, sequence)),
+            }
+        }
+        joined
     }
 
     /// Whether this matches a key of `range`, all of whose keys have the given `inode` and `kind`.

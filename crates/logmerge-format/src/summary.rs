@@ -135,12 +135,10 @@ impl CommitSummary {
             }
         }
         inodes.sort_by_key(|(inode, _)| *inode);
-        inodes.dedup_by(|(inode, filter), (previous_inode, previous_filter)| {
-            if inode == previous_inode {
-                *previous_filter = previous_filter.union(*filter);
-            }
-            inode == previous_inode
-        });
+        let inodes = Vec::from_iter(inodes.chunk_by(|left, right| left.0 == right.0).flat_map(|entries| {
+            let filters = ItemFilter::join_filters(entries.iter().map(|(_, filter)| (*filter, 0)));
+            filters.into_iter().map(|(filter, _)| (entries[0].0, filter))
+        }));
         // Files that are created or deleted together share one entry, whatever their sizes.
         let runs = inodes.chunk_by(|(inode, filter), (next_inode, next_filter)| {
             inode.0 + 1 == next_inode.0

@@ -32,10 +32,10 @@ impl Timeouts {
         let compute_unit =
             |lease: Duration| Duration::from_millis(lease.max(MIN_LEASE).as_millis() as u64 / 200);
         let compute_leader_lease = |lease| MIN_LEADER_LEASE.max(compute_unit(lease) * 12);
-        let unit = compute_unit(settings.lease);
+        let [unit, retry_interval] = [settings.lease, settings.get_retry_base()].map(compute_unit);
         Self {
-            retry_interval: unit,
-            poll_interval: unit * 5,
+            retry_interval,
+            poll_interval: retry_interval * 5,
             request: unit * 18,
             leader_lease: compute_leader_lease(settings.lease),
             read_lease: compute_leader_lease(settings.lease / MAX_LEASE_RATIO) * 4 / 5,

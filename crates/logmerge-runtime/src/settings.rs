@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::config::{ConfigError, check_range};
 
+const DEFAULT_LEASE: Duration = Duration::from_secs(10);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -95,7 +97,7 @@ pub struct Settings {
 impl Default for Settings {
     fn default() -> Self {
         Self {
-            lease: Duration::from_secs(10),
+            lease: DEFAULT_LEASE,
 
             commit_interval: Duration::from_secs(2),
             dirty_limit: ByteSize::mib(32),
@@ -141,6 +143,11 @@ impl Default for Settings {
 }
 
 impl Settings {
+    /// The duration from which retry and poll intervals derive: the lease, but at most its default.
+    pub fn get_retry_base(&self) -> Duration {
+        self.lease.min(DEFAULT_LEASE)
+    }
+
     pub fn validate(&self) -> Result<(), ConfigError> {
         let (millis, hour) = (Duration::from_millis, Duration::from_secs(3600));
         let (kib, gib) = (ByteSize::kib, ByteSize::gib);

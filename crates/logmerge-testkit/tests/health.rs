@@ -269,3 +269,29 @@ async fn store_that_accepts_no_connection_is_degraded_and_gets_no_groups() {
         assert_eq!((status.healthy, status.stores[3].unreachable, status.stores[3].groups), (false, true, 0));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn status_names_an_idle_client_only_while_it_alone_cannot_reach_a_store() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    let transport = cluster.create_transport("idle", Role::Client);
+    let _client = FileSystem::connect(transport, Options::for_mount("idle")).await.unwrap();
+    for round_index in 0..8 {
+        match round_index % 2 {
+            0 => cluster.stop_node(STORES[0]).await,
+            _ => cluster.start_node(STORES[0]).await,
+        }
+        for _ in 0..33 {
+            sleep(LEASE / 10).await;
+            assert_eq!(cluster.get_status().await.store_partitions, []);
+        }
+    }
+    cluster.network().partition_hosts("idle", &STORES[1].to_host());
+    sleep(LEASE * 5 / 2).await;
+    let partitions = cluster.get_status().await.store_partitions;
+    let actual =
+        Vec::from_iter(partitions.iter().map(|partition| (partition.store_index, &*partition.client_name)));
+    assert_eq!(actual, [(StoreId(1), "idle")]);
+    cluster.network().heal_partitions();
+    sleep(LEASE * 3 / 2).await;
+    assert_eq!(cluster.get_status().await.store_partitions, []);
+}

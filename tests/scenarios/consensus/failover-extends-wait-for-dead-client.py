@@ -1,8 +1,10 @@
-"""A leader change restarts the wait for a dead client. Usage: SCRIPT LOGMERGE_BINARY [--control]
+"""A leader change restarts the wait for a dead client. Usage: SCRIPT LOGMERGE_BINARY [--control] [--kill]
 
-With --control the leader keeps running.
+The leader gets SIGTERM, or with --kill SIGKILL. With --control it keeps running.
 """
 
+import signal
+import sys
 import threading
 import time
 
@@ -20,7 +22,8 @@ def run_test(binary, directory, is_control):
     cluster.kill_nodes(["mount-0"])
     start_time = time.monotonic()
     if not is_control:
-        threading.Timer(0.7 * LEASE_SECONDS, cluster.stop_nodes, [leader]).start()
+        signal_number = signal.SIGKILL if "--kill" in sys.argv else signal.SIGTERM
+        threading.Timer(0.7 * LEASE_SECONDS, cluster.kill_nodes, [[leader], signal_number]).start()
     write_synced_file(cluster.get_mount_point(1) / "file", b"new")
     elapsed_seconds = time.monotonic() - start_time
     print(f"expected: the write waits 11 s at most\nactual:   {elapsed_seconds=:.1f}")

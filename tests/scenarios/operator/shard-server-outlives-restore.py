@@ -66,7 +66,7 @@ def check_restore(cluster: LoopbackCluster, is_control: bool) -> bool:
 
 def main(binary: str, directory: Path, is_control: bool) -> bool:
     # The default direct_session_limit moves the shards off the leader from 128 clients on.
-    settings = ["lease=4s", "direct_session_limit=1"]
+    settings = ["lease=2s", "direct_session_limit=1"]
     for round_index in range(ROUND_COUNT):
         run_shell("ip link delete switch")
         if check_restore(

@@ -1,8 +1,10 @@
 """Reading the start of a file that many commits appended to searches every log tree of the backlog, one at a time.
 
-Usage: lookup-reads-whole-backlog.py LOGMERGE_BINARY [--control] [--both-ends]
+Usage: lookup-reads-whole-backlog.py LOGMERGE_BINARY [--control] [--both-ends | --last-chunk | --scattered]
 With --control, the same backlog comes from appends to another file.
 With --both-ends, each commit also overwrites the first byte, and the read is of the middle of the file.
+With --scattered, each commit overwrites 12 separate chunks instead.
+With --last-chunk, the read is of the appended bytes, which the newest tree locates.
 """
 
 import http.client
@@ -14,11 +16,20 @@ import time
 from fixture.isolation import run_scenario
 from fixture.local_cluster import LocalCluster
 
-CHANGES_BOTH_ENDS = "--both-ends" in sys.argv
-TREE_COUNTS = (0, 200) if CHANGES_BOTH_ENDS else (0, 300, 3000)
-READ_OFFSET = 1 << 19 if CHANGES_BOTH_ENDS else 0
-# The lookup counter stays 0 for the read of the middle. Each tree that it searches costs at least one block read.
-COUNTER_NAME = "logmerge_block_reads_total" if CHANGES_BOTH_ENDS else "logmerge_client_lookup_log_trees_total"
+CHUNK_BYTES = 1 << 17
+# The file's chunk count, the indexes of the chunks that each commit overwrites, and the index of the chunk that is read.
+VARIANTS = {
+    "--both-ends": (8, [0], 4),
+    "--scattered": (48, [0, 3, 5, *range(8, 44, 4)], 4),
+    "--last-chunk": (8, [], 8),
+}
+CHUNK_COUNT, OVERWRITTEN_INDEXES, READ_INDEX = next(
+    (variant for option, variant in VARIANTS.items() if option in sys.argv), (8, [], 0)
+)
+READ_OFFSET = READ_INDEX * CHUNK_BYTES
+TREE_COUNTS = (0, 200) if READ_OFFSET else (0, 300, 3000)
+# The lookup counter covers only the first chunk. Each tree that a read searches costs at least one block read.
+COUNTER_NAME = "logmerge_block_reads_total" if READ_OFFSET else "logmerge_client_lookup_log_trees_total"
 MAX_EXPECTED_TREE_READS = 10
 
 
@@ -66,7 +77,7 @@ def run_test(binary, directory, is_control):
     mount_point = cluster.get_mount_point(0)
     for name in ("log", "other"):
         with open(f"{mount_point}/{name}", "wb") as file:
-            file.write(os.urandom(1 << 20))
+            file.write(os.urandom(CHUNK_COUNT * CHUNK_BYTES))
             file.flush()
             os.fsync(file.fileno())
     cluster.run_admin("merge", "wait")
@@ -81,8 +92,9 @@ def run_test(binary, directory, is_control):
     for port, tree_count in enumerate(TREE_COUNTS, 9000):
         while commit_count < tree_count:
             os.write(descriptor, b"one line of a job log\n")
-            if CHANGES_BOTH_ENDS:
+            for chunk_index in OVERWRITTEN_INDEXES:
                 with open(changed_path, "r+b") as file:
+                    file.seek(chunk_index * CHUNK_BYTES)
                     file.write(b"x")
             with open(f"{mount_point}/output-{commit_count}", "wb") as file:
                 file.write(os.urandom(1100))
@@ -93,9 +105,7 @@ def run_test(binary, directory, is_control):
             f"backlog_trees={cluster.get_status()['backlog']['trees']}: "
             f"{COUNTER_NAME}={tree_read_count} in {duration * 1000:.0f} ms"
         )
-    print(
-        f"expected: at most {MAX_EXPECTED_TREE_READS} log trees are read at any backlog, since none holds that chunk"
-    )
+    print(f"expected: at most {MAX_EXPECTED_TREE_READS} log trees are read at any backlog")
     print(f"actual:   {'; '.join(results)}")
     return int(tree_read_count > MAX_EXPECTED_TREE_READS)
 

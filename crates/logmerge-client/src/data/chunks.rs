@@ -147,7 +147,7 @@ impl Operation<'_> {
         } else {
             self.get_cached_value(key, mode)?.ok_or_else(|| {
                 let keys = KeyRange::new(key.clone(), KeyRange::for_kind(fields.inode, KeyKind::Data).end);
-                self.request_range_load(keys, load_count)
+                self.request_range_load(keys, load_count, Load::Chunks)
             })?
         };
         Ok(value.map(Value::into_chunk))

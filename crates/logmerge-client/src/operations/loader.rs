@@ -36,6 +36,8 @@ pub(crate) enum Load {
     Item(Key, Arc<ViewSlot>),
     /// At most the given number of items, from the start of the range.
     Range(KeyRange, usize, Arc<ViewSlot>),
+    /// Like `Range`, for a file's chunks of which only the first is needed.
+    Chunks(KeyRange, usize, Arc<ViewSlot>),
     /// An item that the operation does not need.
     Sibling {
         key: Key,
@@ -138,7 +140,7 @@ impl Shared {
             Load::Item(key, _) | Load::Sibling { key, .. } => keys.insert(key.clone()),
             Load::UnlockedTime { directory, .. } => keys.insert(Key::for_directory_time(*directory)),
             Load::Block(part) => block_ids.insert(part.to_key()),
-            Load::Range(..) | Load::View(_) | Load::OpenElsewhere(_) => true,
+            Load::Range(..) | Load::Chunks(..) | Load::View(_) | Load::OpenElsewhere(_) => true,
         });
         let results = stream::iter(loads).map(|load| self.run_load(operation_id, load, blocks));
         results
@@ -162,14 +164,13 @@ impl Shared {
                     .and_then(|value| Chunk::decode(&value).ok())
                     .inspect(|chunk| self.data.start_file_readahead(chunk));
             }
-            Load::Range(mut range, limit, slot) => {
+            Load::Range(range, limit, slot) => {
                 let result = self.load_range(&range, limit, &slot).await;
-                self.cache_result(&get_required_scan_range(&range), &slot, result, |shard, items, tick| {
-                    if let Some((last_key, _)) = items.get(limit - 1) {
-                        range.end = last_key.to_successor();
-                    }
-                    shard.insert_loaded_range(&range, items, tick)
-                })?;
+                self.cache_range(range, limit, &slot, result)?;
+            }
+            Load::Chunks(mut range, limit, slot) => {
+                let result = self.load_chunks(&mut range, limit, &slot).await;
+                self.cache_range(range, limit, &slot, result)?;
             }
             Load::View(slot) => drop(self.get_slot_view(&slot).await?),
             Load::Block(part) => {
@@ -249,6 +250,37 @@ impl Shared {
         let items = self.read_range(self.get_slot_view(slot).await?, range, limit).await?;
         items.iter().try_for_each(|(key, value)| validate_value(key, value))?;
         Ok(items)
+    }
+
+    /// Shortens `range` to the chunks that it has loaded.
+    async fn load_chunks(
+        &self,
+        range: &mut KeyRange,
+        limit: usize,
+        slot: &ViewSlot,
+    ) -> Result<Vec<(Key, Bytes)>, ClientError> {
+        let mut reader = ViewReader::new(&self.nodes, self.get_slot_view(slot).await?);
+        let Some(value) = reader.limit_chunk_range(range).await? else {
+            return self.load_range(range, limit, slot).await;
+        };
+        value.iter().try_for_each(|value| validate_value(&range.start, value))?;
+        Ok(Vec::from_iter(value.map(|value| (range.start.clone(), value))))
+    }
+
+    /// `result` has the items of `range`, or the first `limit` of them.
+    fn cache_range(
+        &self,
+        mut range: KeyRange,
+        limit: usize,
+        slot: &Arc<ViewSlot>,
+        result: Result<Vec<(Key, Bytes)>, ClientError>,
+    ) -> Result<(), ClientError> {
+        self.cache_result(&get_required_scan_range(&range), slot, result, |shard, items, tick| {
+            if let Some((last_key, _)) = items.get(limit - 1) {
+                range.end = last_key.to_successor();
+            }
+            shard.insert_loaded_range(&range, items, tick)
+        })
     }
 
     /// Like `cache_loaded`. After an error the next read gets a new view.

@@ -422,7 +422,7 @@ impl<'a> Operation<'a> {
             return Ok(value);
         }
         if let Some(names) = self.find_names_to_load(key)? {
-            return Err(self.request_range_load(names, NAME_LOAD_COUNT));
+            return Err(self.request_range_load(names, NAME_LOAD_COUNT, Load::Range));
         }
         Ok(self.load_item(key)?.map(Value::from_committed))
     }
@@ -472,21 +472,31 @@ impl<'a> Operation<'a> {
         self.lock_range(get_required_scan_range(range), mode.union(LockMode::Shared))?;
         let tick = self.state.process.tick();
         self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick).map_err(|start| {
-            self.request_range_load(KeyRange::new(start, range.end.clone()), limit.max(MIN_SCAN_LOAD_COUNT))
+            self.request_range_load(
+                KeyRange::new(start, range.end.clone()),
+                limit.max(MIN_SCAN_LOAD_COUNT),
+                Load::Range,
+            )
         })
     }
 
-    pub(crate) fn request_range_load(&mut self, keys: KeyRange, limit: usize) -> Blocked {
+    /// `create_load` is `Load::Range` or `Load::Chunks`.
+    pub(crate) fn request_range_load(
+        &mut self,
+        keys: KeyRange,
+        limit: usize,
+        create_load: fn(KeyRange, usize, Arc<ViewSlot>) -> Load,
+    ) -> Blocked {
         // The load for one chunk of a read also finds the following chunks.
         if self
             .misses
             .loads
             .iter()
-            .any(|load| matches!(load, Load::Range(loaded, ..) if loaded.contains_range(&keys)))
+            .any(|load| matches!(load, Load::Range(loaded, ..) | Load::Chunks(loaded, ..) if loaded.contains_range(&keys)))
         {
             return Blocked;
         }
-        self.add_view_load(&get_required_scan_range(&keys), |slot| Load::Range(keys, limit, slot))
+        self.add_view_load(&get_required_scan_range(&keys), |slot| create_load(keys, limit, slot))
     }
 
     fn read_directory_time(

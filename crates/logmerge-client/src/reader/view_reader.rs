@@ -5,19 +5,24 @@
 //! are the exception, because their sequences do not follow commit order.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockError, IndexUnit, InodeNumber, Item, Key, KeyFields, KeyRange, Sequence};
+use logmerge_format::{
+    BlockError, IndexUnit, InodeNumber, Item, ItemFilter, Key, KeyFields, KeyRange, Sequence,
+};
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
 use super::MergedCursor;
+use crate::keys::parse_item_key;
 
 /// A lookup adds a concurrent read for this many log trees that it has read, so at most a fifth of its reads are unnecessary.
 const SEQUENTIAL_READ_COUNT: usize = 4;
 const MAX_CONCURRENT_READS: usize = 128;
+/// A read of one chunk's item opens at most this many log trees for the sake of the following ones.
+const MAX_PREFETCH_TREES: usize = 8;
 
 pub struct ViewReader<'a> {
     nodes: &'a NodeReader,
@@ -112,17 +117,50 @@ impl<'a> ViewReader<'a> {
         MergedCursor::open(self.nodes, roots, range, readahead_bytes).await
     }
 
+    /// Shortens the range of one file's `chunks`, so that it adds few log trees to those that its first chunk needs. Returns
+    /// the value of that chunk if no other remains, and a cursor would open many more trees than its lookup has.
+    pub(crate) async fn limit_chunk_range(
+        &mut self,
+        chunks: &mut KeyRange,
+    ) -> Result<Option<Option<Bytes>>, BlockError> {
+        let fields = parse_item_key(&chunks.start);
+        let (inode, start_index) = (fields.inode, fields.parse_numeric_suffix().unwrap_or(0));
+        // By root index, the first of `chunks` that the tree may hold.
+        let mut first_indexes = BTreeMap::<u32, u64>::new();
+        for (filter, source) in self.find_inode_entries(fields, chunks) {
+            let first_index = filter.get_chunk_range().map_or(0, |(first, _)| first).max(start_index);
+            let lowest_index = first_indexes.entry(source.root_index).or_insert(first_index);
+            *lowest_index = first_index.min(*lowest_index);
+        }
+        let mut later_indexes = Vec::from_iter(first_indexes.values().filter(|index| **index > start_index));
+        later_indexes.sort_unstable();
+        if let Some(end_index) = later_indexes.get(MAX_PREFETCH_TREES) {
+            chunks.end = Key::for_data(inode, **end_index);
+        }
+        if first_indexes.len() - later_indexes.len() > MAX_PREFETCH_TREES {
+            let value = self.get_value(&chunks.start).await?;
+            if self.log_tree_read_count <= MAX_PREFETCH_TREES as u64 {
+                chunks.end = chunks.start.to_successor();
+                return Ok(Some(value));
+            }
+        }
+        Ok(None)
+    }
+
+    fn find_inode_sources(&self, fields: KeyFields, range: &KeyRange) -> Vec<LogSource> {
+        self.find_inode_entries(fields, range).map(|(_, source)| source).collect()
+    }
+
     /// Every key of `range` has the given `inode` and `kind`.
-    fn find_inode_sources(
+    fn find_inode_entries(
         &self,
         KeyFields { inode, kind, .. }: KeyFields,
         range: &KeyRange,
-    ) -> Vec<LogSource> {
+    ) -> impl Iterator<Item = (ItemFilter, LogSource)> {
         let runs = self.view.inodes.iter();
-        runs.filter(|(run, ..)| inode.0.wrapping_sub(run.first.0) < u64::from(run.inode_count))
-            .filter(|(_, filter, _)| filter.matches_range(inode, kind, range))
-            .map(|(.., source)| *source)
-            .collect()
+        runs.filter(move |(run, ..)| inode.0.wrapping_sub(run.first.0) < u64::from(run.inode_count))
+            .filter(move |(_, filter, _)| filter.matches_range(inode, kind, range))
+            .map(|(_, filter, source)| (*filter, *source))
     }
 
     fn find_directory(&self, directory: InodeNumber) -> Option<&DirectorySources> {

@@ -5,6 +5,7 @@
 //! successor is elected.
 
 mod rejoin;
+mod store_probes;
 mod store_stall;
 pub(crate) mod stream;
 mod unreachable_leader;
@@ -181,6 +182,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
             last_applied_transaction = run_registration(&shared, connection, leader_hints) => last_applied_transaction,
             never = maintain_connections(&shared, &hint_sender) => match never {},
             never = self::store_stall::report_store_stalls(&shared) => match never {},
+            never = self::store_probes::report_unreachable_stores(&shared) => match never {},
             // Without renewals the client is fenced, so its locks do not block the cluster.
             result = &mut committer => panic!("commit task ended (result={result:?})"),
         };

@@ -123,7 +123,11 @@ async fn idle_client_sends_nothing_to_the_shards() {
     sleep(SECOND * 30).await;
     let batch_count = get_counter(&client, "rpc_sent_batches");
     sleep(SECOND * 20).await;
-    assert_eq!(get_counter(&client, "rpc_sent_batches") - batch_count, 20, "one renewal a second");
+    assert_eq!(
+        get_counter(&client, "rpc_sent_batches") - batch_count,
+        20 + 2 * 3,
+        "one renewal a second, and one probe of each store in a lease"
+    );
 }
 
 #[tokio::test(start_paused = true)]

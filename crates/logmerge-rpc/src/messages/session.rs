@@ -107,6 +107,8 @@ pub enum ClientMessage {
     HostUnreachable(HostId),
     /// Replaces the `store_stall` of the report.
     SetStoreStall(Option<StoreStall>),
+    /// The result of the client's latest probe of all stores. It only affects the status.
+    SetUnreachableStores(Vec<StoreId>),
     Advisory(ClientAdvisoryMessage),
 }
 

@@ -7,6 +7,7 @@ use super::{ServerCondition, ServerId, ShardLoad, StoreMembership};
 
 pub const MAX_CONTENDED_DIRECTORIES: usize = 10;
 pub const MAX_BLOCKING_CLIENTS: usize = 10;
+pub const MAX_STORE_PARTITIONS: usize = 10;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -44,6 +45,7 @@ pub struct ClusterStatus {
     pub shard_servers: Vec<ShardServerStatus>,
     pub unreachable_hosts: Vec<UnreachableHost>,
     pub stores: Vec<StoreStatus>,
+    pub store_partitions: Vec<StorePartition>,
     pub refused_peers: Vec<RefusedPeer>,
 }
 
@@ -195,6 +197,14 @@ pub struct UnreachableHost {
     pub address: String,
     pub client_id: ClientId,
     /// Empty if the client is no longer registered.
+    pub client_name: String,
+}
+
+/// A client that cannot reach a store which the leader reaches.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StorePartition {
+    pub store_index: StoreId,
+    pub client_id: ClientId,
     pub client_name: String,
 }
 

@@ -181,7 +181,8 @@ impl Leader {
             let is_available = |id: &StoreId| {
                 availability_start_times.get(id).is_some_and(|time| time.elapsed() >= self.lease())
             };
-            self.sessions.update_store_availability(is_outage, |unreachable_ids| {
+            let available_ids = store_ids.iter().copied().filter(is_available).collect();
+            self.sessions.update_store_availability(is_outage, available_ids, |unreachable_ids| {
                 let available_ids = Vec::from_iter(unreachable_ids.iter().copied().filter(is_available));
                 !available_ids.is_empty() && count_writable_groups(map, &available_ids) > 0
             });
@@ -203,7 +204,7 @@ impl Leader {
                     .or_insert_with(|| LagDetector::new(self.lease() / 2, applied_index));
                 lag.record_position(matched_index, applied_index);
             }
-            tokio::time::sleep(self.lease() / 50).await;
+            tokio::time::sleep(self.transport.environment().settings.get_retry_base() / 50).await;
         }
     }
 

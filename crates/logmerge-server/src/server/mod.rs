@@ -18,6 +18,7 @@ mod witnesses;
 
 use std::convert::Infallible;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::{BoxFuture, try_join_all};
 use logmerge_raft::{Leadership, NotLeader, Replica, ReplicaError};
@@ -41,6 +42,8 @@ use crate::{ClusterState, Command};
 
 /// Of one connection.
 const MAX_CONCURRENT_REQUESTS: usize = 256;
+/// Covers the default lease, and is far below the time after which a service manager kills the process.
+const MAX_SHUTDOWN_DELAY: Duration = Duration::from_secs(15);
 
 /// An error that keeps a server from starting, or stops it.
 #[derive(Debug, thiserror::Error)]
@@ -198,6 +201,9 @@ impl Server {
 
     /// Returns once the address and the disk are released.
     pub async fn shutdown(self) {
+        if let Some(leader) = self.node.get_leader() {
+            leader.sessions.wait_for_due_fences(MAX_SHUTDOWN_DELAY).await;
+        }
         self.tasks.into_inner().shutdown().await;
         self.node.leader.write().take();
         self.node.replica.shutdown().await;

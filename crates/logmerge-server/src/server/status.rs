@@ -100,6 +100,10 @@ impl Leader {
         for host in &mut status.unreachable_hosts {
             host.client_name.extend(find_name(host.client_id));
         }
+        status.store_partitions = self.sessions.list_store_partitions();
+        for partition in &mut status.store_partitions {
+            partition.client_name.extend(find_name(partition.client_id));
+        }
         status.healthy = status.blocking_clients.iter().all(|client| !client.overdue)
             && status.servers.iter().all(|server| server.caught_up)
             && status.shard_servers.iter().all(|server| {

@@ -49,7 +49,7 @@ impl Leader {
             (store_id, !probe_stores(&self.transport, &addresses, probe_timeout).await.is_empty())
         };
         loop {
-            let round_time = Instant::now() + self.lease() / 50;
+            let round_time = Instant::now() + self.transport.environment().settings.get_retry_base() / 50;
             while let Ok(Some((store_id, is_connected))) = timeout_at(round_time, probes.next()).await {
                 pending_ids.remove(&store_id);
                 self.store_health

@@ -148,7 +148,7 @@ impl Witnesses {
                 .filter_map(|(store_id, address)| Some(self.maintain_record(*store_id, address.as_ref()?)));
             let wait_for_change = async {
                 while *self.set.lock() == set {
-                    sleep(self.transport.environment().settings.lease / 100).await;
+                    sleep(self.transport.environment().settings.get_retry_base() / 100).await;
                     let current_set = self.leadership.read_async(WitnessSet::new).await;
                     *self.set.lock() = current_set;
                 }
@@ -208,7 +208,7 @@ impl Witnesses {
             let Some(report) =
                 client.call(&request, lease).await.ok().filter(|report| report.store_id == store_id)
             else {
-                sleep(lease / 100).await;
+                sleep(self.transport.environment().settings.get_retry_base() / 100).await;
                 continue;
             };
             let position = report.record.map(|record| record.position).unwrap_or_default();

@@ -96,6 +96,13 @@ impl Lease {
         self.renewed_at = self.renewed_at.max(now);
     }
 
+    /// Whether the client is late with its renewals, another one waits for it, and its lease expires before `end_time`.
+    pub fn is_fence_expected(&self, now: Duration, end_time: Duration) -> bool {
+        (self.is_awaited || !self.blocking_duration.is_zero())
+            && self.get_age(now) > self.duration / 5
+            && self.has_expired(end_time)
+    }
+
     /// `blocks_locks` is whether a lock request or lock recovery waits for the client.
     pub fn is_fence_due(&self, now: Duration, blocks_locks: bool) -> bool {
         match self.state {

@@ -5,10 +5,11 @@ mod lease;
 mod reference_clock;
 mod relay_policy;
 mod soft_state;
+mod store_partitions;
 mod stream;
 mod validation;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -19,6 +20,7 @@ use logmerge_format::{ClientId, StoreId};
 use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS, ServerMessage,
+    StorePartition,
 };
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
@@ -275,8 +277,38 @@ impl SessionService {
     }
 
     /// `is_cut_off` gets the stores that a stalled client cannot reach.
-    pub fn update_store_availability(&self, is_outage: bool, is_cut_off: impl Fn(&[StoreId]) -> bool) {
-        self.context.state.lock().update_store_availability(self.context.get_time(), is_outage, is_cut_off);
+    pub fn update_store_availability(
+        &self,
+        is_outage: bool,
+        available_ids: BTreeSet<StoreId>,
+        is_cut_off: impl Fn(&[StoreId]) -> bool,
+    ) {
+        let mut state = self.context.state.lock();
+        state.update_store_availability(self.context.get_time(), is_outage, is_cut_off);
+        state.store_partitions.set_available_stores(available_ids);
+    }
+
+    /// Without the clients' names.
+    pub fn list_store_partitions(&self) -> Vec<StorePartition> {
+        let now = self.context.get_time();
+        self.context
+            .state
+            .lock()
+            .store_partitions
+            .list_partitions(now, self.context.environment.settings.lease)
+    }
+
+    /// Waits for the fence of each silent client that another one waits for, if it is due within `max_duration`. The next
+    /// leader would restart its lease.
+    pub async fn wait_for_due_fences(&self, max_duration: Duration) {
+        let (context, end_time) = (&self.context, self.context.get_time() + max_duration);
+        let is_due = |lease: &SharedLease| lease.lock().is_fence_expected(context.get_time(), end_time);
+        while context.get_time() < end_time
+            && !context.leadership.has_ended()
+            && context.leases.lock().values().any(is_due)
+        {
+            tokio::time::sleep(context.environment.settings.get_retry_base() / TIMER_TICKS_PER_LEASE).await;
+        }
     }
 
     /// Returns when space was last short.

@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::lease::SharedLease;
+use super::store_partitions::StorePartitions;
 use crate::locks::{AdvisoryRequest, AdvisoryTable};
 use crate::shards::{AwaitedClient, check_request_count};
 
@@ -114,6 +115,7 @@ pub(super) struct SoftState {
     unreported_ids: BTreeSet<ClientId>,
     advisory: AdvisoryTable,
     pub admission: Admission,
+    pub store_partitions: StorePartitions,
     announced_tree_id: TreeId,
     advanced_at: Duration,
     /// When a placement group was last unwritable.
@@ -134,6 +136,7 @@ impl SoftState {
             unreported_ids: registered,
             advisory: AdvisoryTable::default(),
             admission,
+            store_partitions: StorePartitions::default(),
             announced_tree_id: TreeId::default(),
             advanced_at: now,
             store_outage_time: Duration::ZERO,
@@ -167,6 +170,7 @@ impl SoftState {
         }
         self.advisory.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
+        self.store_partitions.remove_client(client_id);
         self.mark_reported(client_id);
     }
 
@@ -194,6 +198,7 @@ impl SoftState {
         client.outgoing = Some(outgoing);
         client.deferred.clear();
         client.set_store_stall(report.store_stall, self.advanced_at);
+        self.store_partitions.remove_client(client_id);
         self.admission.replace_client(client_id, report.credit);
         self.advisory.replace_client(client_id, &report.advisory_locks);
         self.mark_reported(client_id);
@@ -276,6 +281,9 @@ impl SoftState {
             ClientMessage::SetStoreStall(stall) => {
                 let now = self.advanced_at;
                 self.get_client(stream)?.set_store_stall(stall, now)
+            }
+            ClientMessage::SetUnreachableStores(store_ids) => {
+                self.store_partitions.replace_report(client_id, &store_ids, self.advanced_at)
             }
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {

@@ -305,7 +305,7 @@ impl ShardCoordinator {
                     rebalance_time = change_time + lease / 2;
                 }
             }
-            tokio::time::sleep(lease / 100).await;
+            tokio::time::sleep(self.settings().get_retry_base() / 100).await;
         }
     }
 

@@ -202,7 +202,7 @@ impl ShardHost {
                     .leader_index
                     .send_if_modified(|last| std::mem::replace(last, leader_index) != leader_index);
             }
-            sleep(self.environment().settings.lease / 200).await;
+            sleep(self.environment().settings.get_retry_base() / 200).await;
         }
     }
 

@@ -391,10 +391,16 @@ impl Shard {
         let state = self.state.lock();
         let waits = (state.lock_status.revocation_times.iter().map(|(id, time)| (*id, *time)))
             .chain(state.inode_users.iter_awaited_clients())
-            .chain(state.unreported_ids.iter().map(|id| (*id, self.start_time)))
             .chain(self.locks.take_awaited_openers().into_iter().map(|id| (id, now)));
+        let mut waits = Vec::from_iter(waits);
+        if state.phase == Phase::Collecting
+            || waits.iter().any(|wait| wait.0 == UNREPORTED_CLIENTS)
+            || state.streams.values().any(|stream| !stream.deferred.is_empty())
+        {
+            waits.extend(state.unreported_ids.iter().map(|id| (*id, self.start_time)));
+        }
         let mut ages = BTreeMap::<ClientId, Duration>::new();
-        for (client_id, start_time) in waits.filter(|wait| wait.0 != UNREPORTED_CLIENTS) {
+        for (client_id, start_time) in waits.into_iter().filter(|wait| wait.0 != UNREPORTED_CLIENTS) {
             let age = ages.entry(client_id).or_default();
             *age = now.saturating_sub(start_time.max(resume_time)).max(*age);
         }

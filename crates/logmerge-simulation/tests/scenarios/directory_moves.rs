@@ -152,7 +152,8 @@ fn renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies() {
             let holder = FileSystem::connect(transport, Options::default()).await.unwrap();
             let _use = holder.use_inode(holder.resolve_path("0/5").await.unwrap());
             let _lock = holder.lock_moves_for_retry(&[]).await.unwrap();
-            cluster.network().partition_one_way("holder", &cluster.find_leader().unwrap().to_host());
+            // If it reached a follower, that would become the leader, and the holder would keep the lock.
+            cluster.network().add_partition(Some("holder"), None);
             rename_all(5..10).await.unwrap();
             cluster.network().heal_partitions();
             _ = holder.close().await;

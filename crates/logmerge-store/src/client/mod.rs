@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use logmerge_format::{BlockError, BlockId, SegmentId, StoreId};
 use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 use logmerge_rpc::{ServerClient, Transport};
@@ -160,6 +161,17 @@ impl BlockClient {
             stores.iter().for_each(|store| store.probe_connection());
         }
         store_ids
+    }
+
+    /// Sends an empty read to every store. Returns those that could not be reached.
+    pub async fn probe_stores(&self) -> Vec<StoreId> {
+        let Ok(placement) = self.get_placement().await else { return Vec::new() };
+        let stores =
+            placement.get_connections(&Vec::from_iter(placement.map.store_addresses.keys().copied()));
+        let request = StoreRequest::Read(Vec::new());
+        join_all(stores.iter().map(|store| tokio::time::timeout(self.get_lease(), store.call(&request))))
+            .await;
+        stores.iter().filter(|store| store.is_down()).map(|store| store.store_id).collect()
     }
 
     fn get_lease(&self) -> Duration {

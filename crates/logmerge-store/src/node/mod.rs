@@ -70,7 +70,7 @@ impl NodeState {
 
     /// 200 ms by default.
     fn get_poll_interval(&self) -> Duration {
-        self.get_lease() / 50
+        self.environment.settings.get_retry_base() / 50
     }
 
     /// Ends every task of the store, the caller included.

@@ -74,11 +74,12 @@ impl Fixture {
         }
         let view = self.build_view(ranges);
         assert_eq!(list_sources(&view), expected_sources, "ranges={ranges:?}");
-        for (tree_id, Item { key, .. }) in self.items.iter().filter(|(_, item)| is_in_view(item)) {
+        for (tree_id, Item { key, sequence, .. }) in self.items.iter().filter(|(_, item)| is_in_view(item)) {
             let Some(IndexUnit::Inode(inode)) = get_unit(key) else { continue };
             let is_matched = view.inodes.iter().any(|(run, filter, source)| {
                 inode.0.wrapping_sub(run.first.0) < u64::from(run.inode_count)
                     && view.log_roots[source.root_index as usize].block.id.segment_id.0 == *tree_id
+                    && source.max_sequence >= *sequence
                     && filter.matches_range(inode, key.kind().unwrap(), &KeyRange::for_key(key.clone()))
             });
             assert!(is_matched, "a filter hides an item (key={key}, tree_id={tree_id})");
@@ -159,10 +160,18 @@ fn list_sources(view: &View) -> Sources {
             "unit={unit:?}"
         );
     };
+    // By inode and root index, an entry for each filter.
+    let mut inode_sources = BTreeMap::<_, Vec<LogSource>>::new();
     for (run, _, source) in &view.inodes {
         let last = InodeNumber(run.first.0 + u64::from(run.inode_count - 1));
         assert_eq!(last.group(), run.first.group());
-        (run.first.0..=last.0).for_each(|inode| add_source(IndexUnit::Inode(InodeNumber(inode)), source));
+        for inode in run.first.0..=last.0 {
+            inode_sources.entry((InodeNumber(inode), source.root_index)).or_default().push(*source);
+        }
+    }
+    for ((inode, _), sources) in inode_sources {
+        assert!(sources.len() <= 8, "inode={inode}, sources={sources:?}");
+        add_source(IndexUnit::Inode(inode), sources.iter().max_by_key(|source| source.max_sequence).unwrap());
     }
     assert_eq!(BTreeMap::from_iter(view.directories.clone()).len(), view.directories.len());
     for (directory, directory_sources) in &view.directories {
@@ -318,6 +327,20 @@ fn filters_select_the_trees_of_a_chunk_and_those_of_older_format_versions() {
     assert_eq!(list_tree_ids(Key::for_data(inode, 2001)), [1, 2001]);
     assert_eq!(list_tree_ids(Key::for_xattr(inode, b"user.name")), [1]);
     assert_eq!(list_tree_ids(Key::for_inode(inode)).len(), 3000);
+}
+
+#[test]
+fn view_keeps_the_widest_gaps_between_the_chunks_of_a_tree() {
+    let (mut fixture, inode) = (Fixture::default(), InodeNumber(5));
+    let create_keys =
+        |first_index: u64| (first_index..20).step_by(2).map(|index| Key::for_data(inode, index * index));
+    fixture.commit_keys(1, 1, create_keys(0));
+    fixture.commit_keys(1, 2, create_keys(1));
+    let ranges = [KeyRange::for_attributes(inode)];
+    fixture.check_view(&ranges);
+    let (view, gap) =
+        (fixture.build_view(&ranges), KeyRange::new(Key::for_data(inode, 290), Key::for_data(inode, 324)));
+    assert!(view.inodes.iter().all(|(_, filter, _)| !filter.matches_range(inode, KeyKind::Data, &gap)));
 }
 
 #[test]

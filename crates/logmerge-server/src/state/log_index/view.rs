@@ -54,18 +54,17 @@ fn merge_overlapping_spans(mut spans: Vec<InodeSpan>) -> Vec<InodeSpan> {
     spans
 }
 
-/// Leaves one row for each inode and tree, so that a view does not grow with the number of commits.
+/// Leaves a few rows for each inode and tree, so that a view does not grow with the number of commits.
 fn merge_inode_rows(mut rows: Vec<Row>) -> Vec<Row> {
     rows.sort_by_key(|row| (row.inode, row.tree_id));
-    rows.dedup_by(|row, previous| {
-        let is_duplicate = (row.inode, row.tree_id) == (previous.inode, previous.tree_id);
-        if is_duplicate {
-            previous.fingerprint = ItemFilter(previous.fingerprint).union(ItemFilter(row.fingerprint)).0;
-            previous.sequence = previous.sequence.max(row.sequence);
-        }
-        is_duplicate
+    let groups =
+        rows.chunk_by(|row, next_row| (row.inode, row.tree_id) == (next_row.inode, next_row.tree_id));
+    let merged_rows = groups.flat_map(|rows| {
+        let filters =
+            ItemFilter::join_filters(rows.iter().map(|row| (ItemFilter(row.fingerprint), row.sequence)));
+        filters.into_iter().map(|(filter, sequence)| Row { fingerprint: filter.0, sequence, ..rows[0] })
     });
-    rows
+    merged_rows.collect()
 }
 
 struct ViewBuilder<'a, F> {

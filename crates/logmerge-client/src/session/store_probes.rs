@@ -1,0 +1,20 @@
+//! Tells the leader which stores the client cannot reach, so that `status` shows a partition before a commit needs them.
+
+use std::convert::Infallible;
+
+use logmerge_rpc::messages::ClientMessage;
+use tokio::time::sleep;
+
+use crate::client::Shared;
+
+pub(super) async fn report_unreachable_stores(shared: &Shared) -> Infallible {
+    let (lease, mut had_failure) = (shared.settings().lease, false);
+    loop {
+        sleep(if had_failure { lease / 2 } else { lease }).await;
+        let store_ids = Box::pin(shared.blocks.probe_stores()).await;
+        // A report is repeated, since the leader may have changed.
+        if std::mem::replace(&mut had_failure, !store_ids.is_empty()) || had_failure {
+            shared.state.lock().send(ClientMessage::SetUnreachableStores(store_ids));
+        }
+    }
+}
