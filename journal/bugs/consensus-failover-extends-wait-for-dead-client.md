@@ -1,8 +1,13 @@
 # A leader change restarts the wait for a dead client
 
-Open. It includes K28. In `consensus/failover-extends-wait-for-dead-client`, the leader is stopped 0.7 leases after a mount is killed, and a write waits about 1.8 leases instead of 1.1.
+It includes K28. The leader is stopped 0.7 leases after a mount is killed, and a write waited about 1.8 leases instead of 1.1.
 
-**Cause.** Renewals are not replicated, so a new leader must assume that its predecessor renewed every lease at the last moment.
+**Cause.** A new leader restarts every lease.
 
-Two fixes were designed and not built. Replicating that a client is silent leaves up to 1.4 leases, since silence takes time to detect. Passing the lease ages on in a transfer does not cover a crash, and would fence
-the healthy clients for whose sake an unreachable leader steps down.
+**Fixed for a shutdown.** `Server::shutdown` first waits for each fence that another client waits for and that is due within 15 s. In `consensus/failover-extends-wait-for-dead-client` the write took 10.5 s.
+**Cost.** The leader's exit can take that much longer.
+
+**Open for a crash,** and for the other transfers: 19.1 s in `consensus/leader-crash-extends-wait-for-dead-client`.
+
+Two promises conflict here. A new leader restarts every lease, so that a client which reconnects within 1.1 leases of the election is not fenced. And a wait for a dead client lasts 1.1 leases.
+Until it reconnects, a paused or partitioned client looks the same as a dead one. Replicated lease ages would shorten the wait only by fencing that client, which trades a delay for lost writes.

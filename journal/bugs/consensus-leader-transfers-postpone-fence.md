@@ -5,4 +5,4 @@ It allowed a transfer 1.0 leases into a term, the fence comes at 1.1, and every 
 
 **Fix.** Such a transfer waits until 1.25 leases into the term. **Test.** The script.
 
-**Cost.** A client that cannot reach a new leader from the start of its term can be fenced, as in the previous release.
+**Cost.** A client that could not reach a new leader from the start of its term could be fenced, until [a later fix](consensus-new-leader-fences-partitioned-mount.md).

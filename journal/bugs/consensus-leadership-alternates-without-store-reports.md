@@ -6,4 +6,4 @@ A tester (a model) found it with `consensus/leadership-alternates-without-store-
 
 **Fix.** The next peer in cyclic order wins, and the term lasts two of the longest lease of any client. **Test.** The script. **Cost.** Such a transfer can take eight leases.
 
-A tester (a model) found that the script sees no transfer with the fix. So it shows only that the alternation is gone, and not that the working server comes to lead.
+A tester (a model) found that the script ended before any transfer. It now also requires that the working server becomes the leader, and still is three leases later.

@@ -1,7 +1,9 @@
-# After a restart of all servers, stores that cannot connect to them refuse every write
+# After a restart of all servers, stores that could not connect to them refused every write
 
-Open. A tester (a model) found it with `consensus/new-generation-blocks-stores-without-reports`. Commits resume when the partition ends, and nobody is fenced.
+A tester (a model) found it with `consensus/new-generation-blocks-stores-without-reports`. [The fix for restores](nodes-outlive-restore.md) caused it.
 
-**Cause.** A store accepts a new generation only through its own connection to the leader. That is a cost of [the fix for restores](nodes-outlive-restore.md), which prevents wrong replicas.
+**Cause.** A store accepted a new generation only through its own connection to the leader.
 
-No fix was attempted. The leader would have to send the served generations with its witness requests.
+**Fix.** `Witnesses::announce_generation` asks every store for its record, checks that against the log, and sends `AcceptGeneration`. The store then makes the same check for a missed restore as on its own connection.
+
+**Test.** The script. **Cost.** One request to each store in each term. The wire protocol changes.

@@ -6,6 +6,6 @@ A tester (a model) found it with `consensus/new-leader-without-clients-fences-mo
 
 **Fix.** While no client has reached the leader in its term, nobody can be waiting. Each report of an unreachable leader then restarts all leases.
 
-**Rejected.** Protecting every client that reports. If no server reaches all clients, lock recovery would then wait without end. So [the partial case](consensus-new-leader-fences-partitioned-mount.md) is open.
+**Rejected.** Protecting every client that reports. If no server reaches all clients, lock recovery would then wait without end. [The partial case](consensus-new-leader-fences-partitioned-mount.md) has a bounded form of it.
 
 **Test.** The script. **Cost.** None.

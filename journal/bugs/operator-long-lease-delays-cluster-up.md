@@ -1,8 +1,11 @@
-# With `lease=1h`, `cluster up` takes tens of seconds
+# With `lease=1h`, `cluster up` took tens of seconds
 
-Open. A model measured 24 s and over 40 s while it checked [unconfirmed reports](checks-unconfirmed-leads.md).
-`operator/long-lease-delays-cluster-up` stops waiting after 15 s. With the default lease, the command takes about 1 s.
+A model measured 24 s and over 40 s while it checked [unconfirmed reports](checks-unconfirmed-leads.md). `operator/long-lease-delays-cluster-up` stops waiting after 15 s.
 
-**Cause.** Retry and poll delays are fractions of the lease.
+**Cause.** Retry and poll intervals were fractions of the lease.
 
 **Failed attempt.** With only the reconnection delay capped, a simulated restart still took 65 s.
+
+**Fix.** The intervals of Raft, connections, stores, witnesses and shard hosts derive from `Settings::get_retry_base`, which is at most the default lease. Timeouts that detect a failure still scale.
+
+**Test.** The script. **Cost.** A longer lease no longer saves those polls.

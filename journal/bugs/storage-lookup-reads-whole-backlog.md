@@ -16,4 +16,4 @@ A tester, a model, found it with `storage/lookup-reads-whole-backlog`. After app
 
 **Cost.** Format version 3 has two more kinds of summary entry. The index has a row for each distinct filter of an inode in a tree, instead of one.
 
-**Limit.** A filter has false positives. If each of many trees changes both ends of a file, a cold read of its middle still reads them all. So does a lookup of one xattr, if each changes another.
+**Limit.** A filter has false positives. See [the other chunks](storage-middle-chunk-lookup-reads-whole-backlog.md). A lookup of one xattr reads every tree that changes another.
