@@ -91,9 +91,9 @@ impl Shared {
         }
     }
 
-    /// Exponential backoff with jitter, from about `lease / 1000` to about `lease / 16`.
+    /// Exponential backoff with jitter, from about a thousandth of `Settings::get_retry_base` to about a sixteenth.
     pub async fn sleep_before_retry(&self, failure_count: u32) {
-        let delay = self.settings().lease / (1024 >> failure_count.min(6));
+        let delay = self.settings().get_retry_base() / (1024 >> failure_count.min(6));
         let jitter_percent = 50 + self.transport.environment().random.generate_u64() % 75;
         tokio::time::sleep(delay * jitter_percent as u32 / 100).await;
     }

@@ -141,7 +141,7 @@ impl CommitSummary {
         }));
         // Files that are created or deleted together share one entry, whatever their sizes.
         let runs = inodes.chunk_by(|(inode, filter), (next_inode, next_filter)| {
-            inode.0 + 1 == next_inode.0
+            next_inode.0 - inode.0 == 1
                 && next_inode.index() != 0
                 && (filter == next_filter || !filter.skips_first_chunk() && !next_filter.skips_first_chunk())
         });

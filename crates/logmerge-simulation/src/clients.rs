@@ -196,6 +196,7 @@ impl<'a> Clients<'a> {
     }
 
     pub fn kill_client(&self, index: usize) {
+        self.simulation.cluster.network().close_streams(&Self::format_host(index));
         self.simulation.scheduler.kill_process(&Self::format_host(index));
     }
 

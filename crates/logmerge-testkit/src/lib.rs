@@ -313,7 +313,10 @@ impl TestCluster {
         self.disks.get(&node).inspect(|disk| disk.close_files());
         let process = self.processes.lock().remove(&node);
         assert!(process.is_some(), "node is not running (node={node:?})");
-        self.scheduler.as_ref().inspect(|scheduler| scheduler.kill_process(&node.to_host()));
+        if let Some(scheduler) = &self.scheduler {
+            self.network().close_streams(&node.to_host());
+            scheduler.kill_process(&node.to_host());
+        }
     }
 
     /// Stops a shard server as SIGTERM does.

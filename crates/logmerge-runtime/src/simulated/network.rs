@@ -207,6 +207,20 @@ impl SimulatedNetwork {
         }
     }
 
+    /// Closes the streams of `host`, whose process is about to be killed. tokio would drop them in an order that depends on
+    /// the task ids, which all threads share, so a seed would not replay.
+    pub fn close_streams(&self, host: &str) {
+        let host_id = self.register_host(host).0;
+        let NetworkState { connections, links, .. } = &mut *self.state.lock();
+        for connection in connections.values_mut() {
+            let hosts = connection.hosts;
+            for side in (0..2).filter(|side| hosts[*side] == host_id) {
+                connection.close_writer(links, side);
+                connection.wake_tasks();
+            }
+        }
+    }
+
     /// Counts the connections that are open on at least one side.
     pub fn get_connection_count(&self) -> usize {
         self.state.lock().connections.len()

@@ -66,7 +66,7 @@ impl Connection {
         wake_task(&mut pipe.reader);
     }
 
-    fn close_writer(&mut self, links: &mut Links, side: usize) {
+    pub(super) fn close_writer(&mut self, links: &mut Links, side: usize) {
         if !std::mem::replace(&mut self.pipes[side].is_write_closed, true) {
             self.push_packet(links, side, Bytes::new());
         }
