@@ -1,5 +1,9 @@
-# `open_by_handle_at` gives `ESTALE` for an evicted directory
+# `open_by_handle_at` gave `ESTALE` for an evicted directory
 
-Open. It is what remains of [`names/file-handle-stale-after-rename`](names-file-handle-stale-after-rename.md), and `names/directory-handle-stale-after-rename` shows it.
+It remained of [`names/file-handle-stale-after-rename`](names-file-handle-stale-after-rename.md). A model showed it with `names/directory-handle-stale-after-rename`, which is its test.
 
-The kernel would create a dentry without a path and connect it later, which the mount's table of dentries cannot represent. No fix was attempted.
+**Cause.** The mount refused the request, because the kernel would create a dentry without a path, which the mount's table cannot represent.
+
+**Fix.** The mount first looks up the directory's current path, as after a remote rename. The kernel then finds that dentry.
+
+**Cost.** The mount may list each ancestor to find a name.

@@ -1,8 +1,9 @@
-# `getcwd` returns a temporary name while another node exchanges two mount points
+# `getcwd` returned a temporary name while another node exchanged two mount points
 
-Open. It is what remains of [`names/getcwd-returns-temporary-name`](names-getcwd-returns-temporary-name.md), and `names/exchanged-mount-point-has-temporary-name` shows it.
+It remained of [`names/getcwd-returns-temporary-name`](names-getcwd-returns-temporary-name.md). A model showed it with `names/exchanged-mount-point-has-temporary-name`, which is its test.
 
-**Cause.** The kernel refuses the mount's own exchange if one of the two directories is itself a mount point, if the mount is read-only, or if its user may not write the parents.
-One dentry is then moved aside, to a 256-byte name that can name no other file. The alternative is to detach its mounts.
+**Cause.** `vfs_rename` refused the mount's own exchange, because one of the two directories was a mount point in the caller's namespace. One dentry was then moved aside, to a 256-byte name.
 
-**Not tried.** Making the call from an empty mount namespace, which would help only in the first case.
+**Fix.** After `EBUSY`, the thread enters a private mount namespace, detaches its mounts, and repeats the call through the descriptors of the parents. [Read-only mounts remain open](names-read-only-exchange-has-temporary-name.md).
+
+**Cost.** Such an exchange copies the mount table.

@@ -6,4 +6,4 @@ With readers that sleep for 1 ms between reads, an exchange took 0.3 to 0.7 s.
 
 **Probable cause,** not traced. A move waits for retried path walks, and a thread that never sleeps counts as finished only after about 30 ms of CPU time.
 
-No fix was attempted.
+Since [walks wait for the move](names-old-name-found-during-rename.md), eight runs measured 0.05 to 0.51 s, against 0.72 and 0.81 s before. Four of them were within the limit.

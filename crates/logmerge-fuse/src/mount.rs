@@ -90,9 +90,10 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
 
     let attachment = get_mount_id(&mount_point).zip(Some(session.as_fd().try_clone_to_owned()?));
+    // A STATFS of `umount` must find this walk.
+    state.own_mount.cache_alias_directory();
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
-    state.own_mount.cache_alias_directory();
     let fifo_state = state.clone();
     Ok(Mount {
         _subdirectory: subdirectory,

@@ -1,23 +1,26 @@
 """During a remote RENAME_EXCHANGE of two mount points, getcwd succeeds with a 256-byte name that never existed.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--read-only]
 With --control the directories are not mount points.
 """
 
 import collections
 import os
+import sys
 import time
 
 from fixture.files import rename_with_flags, try_call
 from fixture.isolation import run_scenario
-from fixture.local_cluster import start_cluster
+from fixture.local_cluster import start_cluster, start_mount
 from fixture.processes import run_command, start_child
 
 
 def run_test(binary, directory, is_control):
     local, remote = start_cluster(directory)
+    if "--read-only" in sys.argv:
+        local = start_mount(directory, "read-only", ["--read-only"])
     for name in ("first", "second"):
-        os.makedirs(f"{local}/{name}")
+        os.makedirs(f"{remote}/{name}")
         if not is_control:
             run_command("mount", "-t", "tmpfs", "tmpfs", f"{local}/{name}")
     os.chdir(f"{local}/first")

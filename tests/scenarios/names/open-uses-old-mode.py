@@ -1,8 +1,9 @@
 """After another node's chmod, open passes the check of the old mode if the mount cannot refresh the inode.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--all-checks]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--all-checks] [--fchdir]
 The mount process may neither search its root nor inspect the caller, and reads of the ACL make the kernel discard attributes.
 --control leaves out those reads. --all-checks also counts false denials, and the results of access(2).
+--fchdir first checks the mode through a descriptor.
 """
 
 import os
@@ -34,9 +35,12 @@ def count_wrong_results(local, remote, is_control):
     reader_ids = [
         start_process(read_acl_repeatedly, os.open(local, os.O_RDONLY)) for _ in range(0 if is_control else 4)
     ]
-    counts = Counter()
+    counts, descriptor = Counter(), os.open(local, os.O_RDONLY)
     for mode in [0, 0o700] * ROUND_COUNT:
         os.chmod(remote, mode)
+        if "--fchdir" in sys.argv:
+            counts["fchdir"] += (get_result(os.fchdir, descriptor) == "success") != bool(mode)
+            os.chdir("/")
         if "--all-checks" in sys.argv:
             counts["access"] += os.access(local, os.R_OK) != bool(mode)
         for path in (local, local / "file"):

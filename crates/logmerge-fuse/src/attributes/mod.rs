@@ -1,5 +1,6 @@
 //! Replies with attributes, whose size, permissions and link count the kernel applies together or discards together.
 
+mod caller_refresh;
 mod changes;
 mod directory_times;
 mod link_counts;
@@ -79,11 +80,13 @@ impl KernelAttributes {
     }
 
     /// Called before each GETXATTR reply with an ACL, or with its absence. The kernel would cache that without a time limit (I10).
-    pub async fn prepare_acl_reply(&self, thread_id: u32, inode: InodeNumber) {
-        if !self.own_mount.is_own_thread(thread_id) {
+    pub async fn prepare_acl_reply(&self, caller: &FileSystem, inode: InodeNumber) {
+        if self.own_mount.is_own_thread(caller.caller().id) {
+            self.invalidate_attributes(inode);
+        } else {
             Box::pin(self.wait_for_own_threads(inode)).await;
+            Box::pin(self.invalidate_after_caller_refresh(caller, inode)).await;
         }
-        self.invalidate_attributes(inode);
     }
 
     /// Runs a GETATTR.
@@ -133,7 +136,7 @@ impl KernelAttributes {
             .await;
         }
         if is_reachable {
-            self.refresh_permissions(thread_id, &reply.attributes).await;
+            self.refresh_permissions(thread_id, &reply.attributes, true).await;
         } else {
             // The GETATTR of the next permission check runs the refresh.
             self.permissions.record_reply(&reply.attributes);
@@ -149,7 +152,7 @@ impl KernelAttributes {
 
     /// Called before each OPEN and OPENDIR reply. A `chown` since the lookup has not notified this node.
     pub async fn prepare_open_reply(&self, thread_id: u32, attributes: Attributes) {
-        self.refresh_permissions(thread_id, &attributes).await;
+        self.refresh_permissions(thread_id, &attributes, false).await;
     }
 
     /// Answers a GETATTR with a handle. The watchdog leaves the kernel's size unchanged for at least 1/8 of the lease after the

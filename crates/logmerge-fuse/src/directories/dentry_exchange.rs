@@ -12,6 +12,9 @@ use std::time::Instant;
 use logmerge_fs::{Error, InodeNumber, Result};
 use logmerge_runtime::HashSet;
 use rustix::fs::{Mode, OFlags, RenameFlags, renameat_with};
+use rustix::io::Errno;
+use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_change, unmount};
+use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::KernelDirectories;
 use super::dentry_paths::RootPath;
@@ -27,6 +30,15 @@ pub struct DentryExchange {
     blocked_parents: [AtomicU64; 2],
 }
 
+/// Gives the calling thread a mount namespace of its own, without the mounts below its root. Needs `CAP_SYS_ADMIN`.
+fn enter_empty_namespace() -> rustix::io::Result<()> {
+    // SAFETY: no descriptor is unshared.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+    // Otherwise the unmount would propagate to other namespaces.
+    mount_change("/", MountPropagationFlags::REC | MountPropagationFlags::PRIVATE)?;
+    unmount("/", UnmountFlags::DETACH)
+}
+
 impl KernelDirectories {
     /// Call it last in a GETATTR of `inode`, or a GETXATTR of its ACL.
     pub async fn wait_for_dentry_exchange(&self, inode: InodeNumber) {
@@ -37,8 +49,7 @@ impl KernelDirectories {
         }
     }
 
-    /// Fails unless each directory now has the other's name. The kernel refuses on a read-only mount, without write permission,
-    /// and if one of the two is itself a mount point.
+    /// Fails unless each directory now has the other's name. The kernel refuses on a read-only mount, and without write permission.
     pub(super) async fn try_exchange_dentries(
         self: &Arc<Self>,
         dentries: [Dentry; 2],
@@ -81,8 +92,12 @@ impl KernelDirectories {
                 }
             };
             let (source_parent, target_parent) = (open_parent(source.0)?, open_parent(target.0)?);
-            Ok(locations.run_as_move(|_| {
-                renameat_with(source_parent, source.1, target_parent, target.1, RenameFlags::EXCHANGE)
+            let exchange =
+                || renameat_with(&source_parent, &source.1, &target_parent, &target.1, RenameFlags::EXCHANGE);
+            Ok(locations.run_as_move(|_| match exchange() {
+                // One of the two is a mount point in this thread's namespace.
+                Err(Errno::BUSY) => enter_empty_namespace().and_then(|()| exchange()),
+                result => result,
             })?)
         });
         thread.await

@@ -23,7 +23,7 @@ pub enum RootPath {
     Covered(Vec<PathBuf>),
 }
 
-fn unshare_working_directory() -> Result<(), Errno> {
+pub fn unshare_working_directory() -> Result<(), Errno> {
     // SAFETY: no descriptor is unshared.
     unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }
 }

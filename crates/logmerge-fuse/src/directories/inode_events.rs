@@ -26,12 +26,14 @@ impl KernelDirectories {
             InodeEvent::MoveRequested(directory) => {
                 self.start_submount_scan();
                 self.pruner.prune_before_move(directory).await;
+                self.record_move_request(directory);
             }
             InodeEvent::Moved(directory) => {
                 self.lookup_barrier.start_notification().await;
                 if self.locations.may_be_cached(directory) {
                     self.update_directory_paths(HashSet::from_iter([directory])).await;
                 }
+                self.finish_move_request(directory);
             }
             InodeEvent::OwnerChanged(inode) => {
                 self.lookup_barrier.start_notification().await;
@@ -53,9 +55,11 @@ impl KernelDirectories {
     /// Call it in a STATFS, which `umount` sends before it unmounts. Events then wait until it exits, or for a 20th of the lease.
     pub async fn pause_events_for_unmount(&self, thread_id: u32) {
         let timeout = self.file_system.environment().settings.lease / 20;
-        if is_running_program(thread_id, "umount")
-            && let Ok(guard) = tokio::time::timeout(timeout, self.event_lock.clone().write_owned()).await
-        {
+        if !is_running_program(thread_id, "umount") {
+            return;
+        }
+        self.own_mount.wait_for_alias_walks().await;
+        if let Ok(guard) = tokio::time::timeout(timeout, self.event_lock.clone().write_owned()).await {
             tokio::spawn(async move {
                 let _ = tokio::time::timeout(timeout, wait_until_exiting(thread_id, POLL_INTERVAL)).await;
                 drop(guard);

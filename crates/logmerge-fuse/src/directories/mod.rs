@@ -1,12 +1,13 @@
 //! Directories that another node has moved, removed or given to another owner.
 
 mod dentry_exchange;
-mod dentry_paths;
+pub mod dentry_paths;
 mod inode_events;
 pub mod lookup_barrier;
 pub mod move_retries;
 pub mod moved_directories;
 mod pruning;
+mod requested_moves;
 mod stale;
 mod submounts;
 mod working_directories;
@@ -23,6 +24,7 @@ use self::lookup_barrier::LookupBarrier;
 use self::move_retries::MoveRetries;
 use self::moved_directories::DirectoryLocations;
 use self::pruning::DirectoryPruner;
+use self::requested_moves::RequestedMoves;
 use self::stale::Retries;
 use crate::attributes::KernelAttributes;
 use crate::handles::HandleTable;
@@ -36,6 +38,7 @@ pub struct KernelDirectories {
     pub retries: Arc<Retries>,
     pub streams: HandleTable<Arc<Directory>>,
     move_retries: MoveRetries,
+    requested_moves: RequestedMoves,
     dentry_exchange: DentryExchange,
     /// Locked while a directory with submounts is moved away from another directory's new name.
     displacement_lock: tokio::sync::Mutex<()>,
@@ -67,6 +70,7 @@ impl KernelDirectories {
             retries: Arc::default(),
             streams: HandleTable::new(),
             move_retries: MoveRetries::default(),
+            requested_moves: RequestedMoves::default(),
             dentry_exchange: DentryExchange::default(),
             displacement_lock: Default::default(),
             has_found_submounts: AtomicBool::default(),

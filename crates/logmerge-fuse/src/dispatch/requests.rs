@@ -569,7 +569,7 @@ impl Filesystem for Adapter {
         let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
-            context.names.record_xattr_name(inode, &name);
+            context.names.record_xattr_name(&name);
             match logmerge_fs::AclKind::from_xattr_name(&name) {
                 Some(kind) => {
                     context.attributes.set_acl(&context.caller, inode, kind, &value, clears_setgid).await

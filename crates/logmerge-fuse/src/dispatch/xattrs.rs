@@ -14,7 +14,9 @@ impl Context {
         }
         let is_acl = AclKind::from_xattr_name(name).is_some();
         if is_acl {
-            self.attributes.prepare_acl_reply(self.thread_id(), inode).await;
+            self.attributes.prepare_acl_reply(&self.caller, inode).await;
+        } else if name.as_bytes().starts_with(b"user.") {
+            self.attributes.recheck_access(&self.caller, inode, libc::R_OK).await?;
         }
         let result = self.caller.get_xattr(inode, name).await;
         if is_acl {

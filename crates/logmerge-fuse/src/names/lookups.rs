@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 
 use fuser::Generation;
 use logmerge_fs::{CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry};
+use logmerge_runtime::HashSet;
 
 use super::KernelNames;
 use super::removed_links::is_whiteout;
@@ -50,16 +51,33 @@ impl KernelNames {
         Ok(LookupReply { contents, generation, _guard: guard })
     }
 
-    /// For `open_by_handle_at`, if the kernel has evicted `inode`. It reports `ENOENT` as `ESTALE`. A directory is refused, because
-    /// its dentry would have no path.
+    /// For `open_by_handle_at`, if the kernel has evicted `inode`. It reports `ENOENT` as `ESTALE`. A directory is first looked up
+    /// by its path, because the kernel would otherwise create a dentry without one.
     async fn lookup_file_handle(&self, caller: &FileSystem, inode: InodeNumber) -> Result<AttributeReply> {
         self.wait_for_creator(caller.caller().id, inode).await;
         let attributes = caller.get_attributes(inode).await?;
         if attributes.file_type == FileType::Directory {
-            return Err(Error::from_errno(libc::ENOENT));
+            return self.lookup_directory_handle(caller, inode).await;
         }
         self.retained_inodes.retain_if_fifo(caller, &attributes).await;
         self.attributes.read_attributes(caller, inode, AttributeUse::Lookup).await
+    }
+
+    async fn lookup_directory_handle(
+        &self,
+        caller: &FileSystem,
+        directory: InodeNumber,
+    ) -> Result<AttributeReply> {
+        let locations = &self.directories.locations;
+        self.directories.update_directory_paths(HashSet::from_iter([directory])).await;
+        let reply = self.attributes.read_attributes(caller, directory, AttributeUse::Lookup).await?;
+        match locations
+            .get_location(directory)
+            .is_some_and(|location| locations.try_add_reference(directory, location))
+        {
+            true => Ok(reply),
+            false => Err(Error::from_errno(libc::ENOENT)),
+        }
     }
 
     /// A LOOKUP restarts its call only if the name exists. The kernel does not restart a call that is about to create the name.

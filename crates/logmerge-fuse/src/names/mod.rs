@@ -78,6 +78,7 @@ impl KernelNames {
         inode: InodeNumber,
     ) -> Result<AttributeReply> {
         self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await?;
+        self.directories.wait_for_moved_children(caller.caller().id, inode).await;
         self.thread_replies.record_getattr(caller.caller().id);
         let reply = self.attributes.get_attributes(caller, inode).await.or_else(|error| {
             self.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)

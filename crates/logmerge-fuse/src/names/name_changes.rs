@@ -138,7 +138,7 @@ impl KernelNames {
     }
 
     /// Before overlayfs accepts an upper layer, it sets one of its xattrs there.
-    pub fn record_xattr_name(&self, _: InodeNumber, name: &OsStr) {
+    pub fn record_xattr_name(&self, name: &OsStr) {
         if [&b"trusted.overlay."[..], b"user.overlay."]
             .iter()
             .any(|prefix| name.as_encoded_bytes().starts_with(prefix))

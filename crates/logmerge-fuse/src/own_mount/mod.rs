@@ -55,6 +55,8 @@ pub struct OwnMount {
     device: OnceLock<(u32, u32)>,
     /// The threads in [`Self::run_own_thread`].
     threads: Sharded<HashMap<u32, Option<InodeUse>>>,
+    /// Shared by the walks of [`Self::cache_alias_directory`], which make the mount busy.
+    alias_walk_lock: Arc<tokio::sync::RwLock<()>>,
     get_cached_path: CachedPaths,
     lease: Duration,
     runtime: Handle,
@@ -136,8 +138,17 @@ impl OwnMount {
         lease: Duration,
         get_cached_path: CachedPaths,
     ) -> Self {
-        let (device, threads) = Default::default();
-        Self { mount_point, root, device, threads, get_cached_path, lease, runtime: Handle::current() }
+        let (device, threads, alias_walk_lock) = Default::default();
+        Self {
+            mount_point,
+            root,
+            device,
+            threads,
+            alias_walk_lock,
+            get_cached_path,
+            lease,
+            runtime: Handle::current(),
+        }
     }
 
     /// The mounted directory.
@@ -220,9 +231,16 @@ impl OwnMount {
     /// Creating the alias directory's dentry needs the root's kernel lock. So call this when mounting, and when the
     /// kernel has evicted it.
     pub fn cache_alias_directory(self: &Arc<Self>) {
-        self.runtime.spawn(self.clone().run_own_thread(|state, _| {
+        let guard = self.alias_walk_lock.clone().try_read_owned();
+        let walk = self.clone().run_own_thread(|state, _| {
             Ok(state.list_start_paths(0).any(|start| state.open_alias_directory(&start).is_some()))
-        }));
+        });
+        self.runtime.spawn(async move { drop((walk.await, guard)) });
+    }
+
+    /// Returns when the earlier calls of [`Self::cache_alias_directory`] have finished, or after a lease.
+    pub async fn wait_for_alias_walks(&self) {
+        let _ = tokio::time::timeout(self.lease, self.alias_walk_lock.write()).await;
     }
 
     /// Reconfigures the file system with no change, which makes the kernel drop every dentry without a reference. Needs

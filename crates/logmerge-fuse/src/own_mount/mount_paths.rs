@@ -5,16 +5,20 @@
 //! the processes that use the mount. See `journal/permission-refresh.md`.
 
 use std::ffi::OsString;
+use std::fs::File;
 use std::io;
+use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use logmerge_fs::InodeNumber;
-use rustix::fs::{AtFlags, CWD, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::mount::UnmountFlags;
+use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
-use super::OwnMount;
+use super::{OwnMount, call_without_descriptors};
+use crate::directories::dentry_paths::unshare_working_directory;
 
 pub fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())
@@ -59,6 +63,39 @@ fn read_mount_table(process_path: &Path) -> Vec<MountEntry> {
     };
     let table = std::fs::read(process_path.join("mountinfo")).unwrap_or_default();
     table.split(|byte| *byte == b'\n').filter_map(parse_line).collect()
+}
+
+/// Reads the mount table of a process from the root of its namespace, since its own table omits the mounts outside its `chroot`.
+/// Needs `CAP_SYS_ADMIN`, and changes the calling thread's namespace and working directory.
+fn read_complete_table(proc_directory: &File, process_name: &Path) -> io::Result<Vec<MountEntry>> {
+    unshare_working_directory()?;
+    let namespace =
+        rustix::fs::openat(proc_directory, process_name.join("ns/mnt"), OFlags::RDONLY, Mode::empty())?;
+    move_into_link_name_space(namespace.as_fd(), Some(LinkNameSpaceType::Mount))?;
+    rustix::process::fchdir(proc_directory)?;
+    Ok(read_mount_table(Path::new("thread-self")))
+}
+
+/// Returns one table for each mount namespace.
+fn read_namespace_tables() -> Vec<Vec<MountEntry>> {
+    let mut namespaces = logmerge_runtime::HashSet::default();
+    let mut process_paths =
+        Vec::from_iter(std::iter::once(PathBuf::from("/proc/self")).chain(list_processes()));
+    process_paths
+        .retain(|path| path.join("ns/mnt").read_link().is_ok_and(|namespace| namespaces.insert(namespace)));
+    let other_names =
+        Vec::from_iter(process_paths.iter().skip(1).filter_map(|path| path.file_name().map(PathBuf::from)));
+    let read_tables = move || {
+        let proc_directory = File::open("/proc").ok()?;
+        Some(Vec::from_iter(other_names.iter().map(|name| read_complete_table(&proc_directory, name).ok())))
+    };
+    let other_tables =
+        (process_paths.len() > 1).then(|| call_without_descriptors(read_tables)).flatten().flatten();
+    let mut tables = std::iter::once(None).chain(other_tables.into_iter().flatten());
+    process_paths
+        .iter()
+        .map(|path| tables.next().flatten().unwrap_or_else(|| read_mount_table(path)))
+        .collect()
 }
 
 /// Includes bind mounts.
@@ -109,12 +146,8 @@ impl OwnMount {
 
     /// The mount points within this file system, relative to its root, in the mount namespaces of the processes that this one may inspect.
     pub fn list_submount_paths(&self) -> Vec<PathBuf> {
-        let (mut namespaces, mut paths) = (logmerge_runtime::HashSet::default(), Vec::new());
-        for process_path in std::iter::once(PathBuf::from("/proc/self")).chain(list_processes()) {
-            if !process_path.join("ns/mnt").read_link().is_ok_and(|namespace| namespaces.insert(namespace)) {
-                continue;
-            }
-            let entries = read_mount_table(&process_path);
+        let mut paths = Vec::new();
+        for entries in read_namespace_tables() {
             for parent in entries.iter().filter(|entry| self.device.get() == Some(&entry.device)) {
                 let children = entries.iter().filter(|entry| entry.parent_id == parent.mount_id);
                 paths.extend(children.filter_map(|child| {
