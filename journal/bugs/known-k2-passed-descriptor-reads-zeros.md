@@ -8,7 +8,6 @@ its descriptor, and whose reads the kernel answered from cached attributes, had 
 **Fix, for `read`.** Attributes no longer get a TTL, so each cached `read` sends a GETATTR, which adds its thread to the grace period. The list of 64 such threads now evicts the least recent
 caller instead of the first. The grace period over all threads of the host, which served only cached attributes, is gone.
 
-**Open, for `sendfile` and `splice`.** They send no request for a cached page. Only a scan of every thread of the host would cover them, at 60 to 150 ms for each append that follows a read of the last page.
-That was not built, and the failure has not been reproduced with those calls.
+`sendfile` and `splice` send no request for a cached page, and have [their own fix](known-k2-passed-descriptor-sends-zeros.md).
 
 **Test.** `posix::padding::append_waits_for_a_reader_that_is_no_descendant_of_an_opener`.

@@ -1,13 +1,21 @@
-# A reader without CPU time delays writers without a bound
+# A reader without CPU time delayed writers without a bound
 
-Script: `pages/starved-reader-delays-writer`, in which an append took 0.89 s at a lease of 2 s. It is open, and was known from [the fix that causes it](known-k3-delayed-lseek-returns-unbounded-size.md).
+Script: `pages/starved-reader-delays-writer`, which is also the test. It was known from [the fix that caused it](known-k3-delayed-lseek-returns-unbounded-size.md).
 
-A size grace period is promised to last at most an eighth of a lease. But a thread that has got its reply reads the kernel's size whenever it next runs, and nothing can make its call fail or repeat.
+**Cause.** A size grace period is promised to last at most an eighth of a lease. But a thread that has got its reply reads the kernel's size whenever it next runs, and nothing can make its call fail or repeat.
+
+**Fix.** That is a priority inversion, so the thread now inherits a priority. After a 32nd of the lease, a real-time thread of the mount waits 3 ms for a priority-inheritance futex that names it as the owner
+(`linux/priority_inheritance.rs`). Its scheduling attributes do not change. At a lease of 2 s, the slowest append fell from 0.91 s to 0.09 s.
+
+The first version changed nothing: the reader finished its call in under 1 ms of CPU time, and an exiting thread owns no futex. Such a thread now counts as past the size.
+
+**Open** for a mount that may not use `SCHED_FIFO` (`pages/starved-reader-delays-unprivileged-mount`), and against a competitor of the highest real-time priority. The alternatives are wrong answers:
 
 | Option at the deadline | Result |
 |---|---|
 | Make the size unbounded, as 0.2.0 did | That thread gets a size near 2^63, or zeros past the old end |
 | Release the lock and keep the size | Every other `sendfile` on the node gets a false end of file |
-| Raise that thread's priority | Not built. It needs root, overrides the user's scheduling, and does not help a throttled cgroup |
 
-The first two are wrong answers, so the delay stays.
+The mounts of `known/k3-delayed-lseek-returns-unbounded-size` now lack `CAP_SYS_NICE`, so that it still tests the wait.
+
+**Cost.** Such a reader preempts other threads for 3 ms at a time.

@@ -8,3 +8,4 @@ and sends `SIGXFSZ` and `EFBIG` itself (`files/size_checks.rs`). That costs a re
 **Open: a copy within one file.** `generic_copy_file_checks` shortens the length to `i_size` and then refuses overlapping ranges. With the unbounded size a length that reaches past the end is not shortened,
 so the call fails with `EINVAL`, without effect and before any request. Only the true size would pass that check. Keeping it true means [announcing each change](../kernel-file-cache.md) to every node that has
 the file open, which makes writers wait for idle and stopped readers.
+The check takes no lock of the inode, so the [proof for `statx`](programs-statx-returns-unbounded-size.md) applies: a size that is too small gives a false end of file, and one that is too large this error.

@@ -1,7 +1,7 @@
 """A process that received its descriptor through a socket reads zeros if it is interrupted during an append.
 
 Usage: k2-passed-descriptor-reads-zeros.py LOGMERGE_BINARY [--control] [--sendfile]
-Needs gcc and interrupted_reader.c. The interruption lasts a few ms. With --control the reader opens the file itself.
+Needs gcc and interrupted_reader.c. The interruption lasts a few ms, and about 20 with --sendfile. With --control the reader opens the file itself.
 """
 
 import subprocess

@@ -4,19 +4,26 @@
 //! attributes and then reads it. None of them holds a lock or sleeps in between, so a thread has passed once it has slept
 //! or used CPU time. Only runnable threads are waited for, so this forms no wait cycle.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::time::{timeout, timeout_at};
+use tokio::time::{sleep, timeout, timeout_at};
 
 use super::kernel::{KernelAccess, run_blocking};
+use crate::linux::blocking::spawn_unqueued;
+use crate::linux::priority_inheritance::boost_thread;
 use crate::linux::process::{
     ThreadStatus, list_all_threads, list_descendant_threads, wait_for_runnable_threads,
 };
 
 /// The oldest is forgotten first (I12).
 const MAX_CALLER_COUNT: usize = 64;
+/// A thread that has a core shows its progress within this time.
+pub const PROGRESS_TIMEOUT: Duration = Duration::from_millis(10);
+/// The callers are boosted after this fraction of a grace period's timeout.
+const BOOST_DELAYS_PER_TIMEOUT: u32 = 4;
+const BOOST_DURATION: Duration = Duration::from_millis(3);
 
 struct Opener {
     thread_id: u32,
@@ -52,9 +59,29 @@ impl FileUsers {
     /// Has no deadline: a thread that has requested the size reads the kernel's, however late it runs.
     pub async fn wait_for_callers(&self, kernel: &KernelAccess) {
         let caller_ids = self.caller_ids.lock().to_vec();
-        let mut wait = std::pin::pin!(run_blocking(move || wait_for_runnable_threads(caller_ids, None)));
+        let mut wait =
+            std::pin::pin!(run_blocking(move || drop(wait_for_runnable_threads(caller_ids, None))));
         while timeout(kernel.get_caller_timeout(), &mut wait).await.is_err() {
             kernel.file_system.report_invalidation_progress();
+        }
+    }
+
+    /// Gives CPU time to the callers that delay a grace period, if this process may. Never returns.
+    pub async fn boost_callers(&self, kernel: &KernelAccess) {
+        sleep(kernel.get_caller_timeout() / BOOST_DELAYS_PER_TIMEOUT).await;
+        loop {
+            let caller_ids = self.caller_ids.lock().to_vec();
+            let boost_delayed_threads = move || {
+                for thread_id in
+                    wait_for_runnable_threads(caller_ids, Some(Instant::now() + PROGRESS_TIMEOUT))
+                {
+                    if let Err(error) = boost_thread(thread_id, BOOST_DURATION) {
+                        tracing::debug!(thread_id, %error, "priority boost failed");
+                    }
+                }
+            };
+            let _ = spawn_unqueued(boost_delayed_threads).await;
+            sleep(PROGRESS_TIMEOUT).await;
         }
     }
 
@@ -84,7 +111,7 @@ pub async fn wait_for_threads(
     list_threads: impl FnOnce() -> Vec<u32> + Send + 'static,
 ) -> bool {
     let deadline = Instant::now() + kernel.get_caller_timeout();
-    let wait = run_blocking(move || wait_for_runnable_threads(list_threads(), Some(deadline)));
+    let wait = run_blocking(move || drop(wait_for_runnable_threads(list_threads(), Some(deadline))));
     timeout_at(deadline.into(), wait).await.is_ok() && Instant::now() < deadline
 }
 

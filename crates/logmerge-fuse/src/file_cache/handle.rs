@@ -9,7 +9,7 @@ use rangemap::RangeSet;
 use tokio::time::timeout;
 
 use super::admission::RequestGuard;
-use super::pages::round_to_pages;
+use super::pages::{get_page_bytes, round_to_pages};
 use super::size::is_near_unbounded_size;
 use super::state::{Access, FileState, HandleKind};
 use super::table::CachedFile;
@@ -95,7 +95,14 @@ impl CacheHandle {
         }
         if self.kind.is_readable {
             state.has_reachable_pages = true;
+            let had_pages = state.pages.has_pages();
             state.adopt_untracked_pages(file.kernel().file_system.fence_count());
+            let is_padded = |size_bytes: &u64| !size_bytes.is_multiple_of(get_page_bytes());
+            if let Some(size_bytes) = state.size.get_known_bytes().filter(is_padded)
+                && state.pages.has_pages() != had_pages
+            {
+                file.record_padding(size_bytes);
+            }
         }
         // A write-only handle reaches no page.
         Ok(state.pages.is_tracked() || !self.kind.is_readable)
@@ -158,16 +165,22 @@ impl CacheHandle {
         }
     }
 
-    /// Called after a read that bypasses the page cache. If that has seen a running change of the size, `splice` and page faults
-    /// must see it too.
+    /// Called after a read that bypasses the page cache, and after an open for reading. If that or an earlier `stat` has seen a
+    /// running change of the size, `splice` and page faults must see it too.
     pub async fn wait_for_running_resize(&self, file: &File, thread_id: u32) -> Result<()> {
         let Some(change_number) = self.file.lock_state().get_unapplied_change() else { return Ok(()) };
         let size_bytes = file.get_size().await?;
         let is_visible = |state: &FileState| {
             state.get_unapplied_change() != Some(change_number) || state.is_size_visible(size_bytes)
         };
-        Box::pin(self.file.wait_for_kernel_size(thread_id, is_visible)).await;
-        Ok(())
+        loop {
+            // The change may wait for its commit for any time.
+            let is_running = self.file.lock_state().change_count > 0;
+            Box::pin(self.file.wait_for_kernel_size(thread_id, is_visible)).await;
+            if !is_running || is_visible(&self.file.lock_state()) {
+                return Ok(());
+            }
+        }
     }
 
     pub fn start_page_read(&self, bytes: Range<u64>, thread_id: u32) -> PageRead {
@@ -277,6 +290,7 @@ impl CacheHandle {
     pub async fn accepts_padding(&self, read: &PageRead, end_offset: u64) -> bool {
         let file = &self.file;
         file.users.add_caller(read.thread_id);
+        file.record_padding(end_offset);
         let is_accepted = |state: &FileState| state.size.get_max_bytes() <= end_offset;
         if is_accepted(&file.lock_state()) {
             return true;

@@ -4,6 +4,7 @@ use std::ops::Range;
 use std::time::Instant;
 
 use logmerge_fs::LockMode;
+use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::grace_period::wait_for_threads;
@@ -83,9 +84,19 @@ impl CachedFile {
 
     /// A grace period for the threads that use the file through a descriptor.
     pub(super) async fn wait_for_users(&self) {
-        let file = self.clone();
-        if !wait_for_threads(self.kernel(), move || file.users.list_threads()).await {
-            self.users.wait_for_callers(self.kernel()).await;
+        let list_and_wait = async {
+            let (file, reader_ids) = (self.clone(), self.list_padding_readers().await);
+            wait_for_threads(self.kernel(), move || [reader_ids, file.users.list_threads()].concat()).await
+        };
+        let grace_period = async {
+            if timeout(self.kernel().get_caller_timeout(), list_and_wait).await != Ok(true) {
+                self.users.wait_for_callers(self.kernel()).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = grace_period => self.forget_dropped_padding(),
+            () = self.users.boost_callers(self.kernel()) => {}
         }
     }
 
@@ -107,6 +118,12 @@ impl CachedFile {
 
     /// Returns when the kernel's copy needs no stronger lock than `retained`.
     pub async fn release_lock(&self, retained: Option<LockMode>) {
+        self.release_lock_with_permits(retained, &Semaphore::new(1)).await
+    }
+
+    /// Holds one of `permits` during the steps that occupy threads.
+    pub(super) async fn release_lock_with_permits(&self, retained: Option<LockMode>, permits: &Semaphore) {
+        let mut _permit = permits.acquire().await;
         while self.lock_state().time_slice.delays_release(retained, Instant::now()) {
             sleep(POLL_INTERVAL).await;
         }
@@ -114,6 +131,12 @@ impl CachedFile {
         self.wait_until(|state| state.try_start_release(retained)).await;
         let invalidation = self.stop_requests_and_drop_pages(retained).await;
         if needs_raise(&self.lock_state()) {
+            if self.has_padded_page() {
+                // Meanwhile the other files drop their pages, and can then share a scan.
+                drop(_permit);
+                self.list_padding_readers().await;
+                _permit = permits.acquire().await;
+            }
             invalidation.make_size_unbounded().await;
             if self.lock_state().has_ambiguous_direct_writes() {
                 let kernel = self.kernel();

@@ -13,6 +13,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use super::grace_period::wait_for_all_threads;
+use super::padding_readers::ThreadScan;
 use super::tlb_barrier::BarrierProcesses;
 use crate::linux::blocking::spawn_unqueued;
 use crate::own_mount::{InodeUse, OwnMount, read_status};
@@ -32,6 +33,8 @@ pub struct KernelAccess {
     pub is_closing: AtomicBool,
     /// When the last grace period for all threads of the host started. Locked during one.
     pub host_grace_period_time: tokio::sync::Mutex<Option<Instant>>,
+    /// Locked during a scan.
+    pub thread_scan: tokio::sync::Mutex<ThreadScan>,
     pub restoration_permits: Semaphore,
     barrier_processes: Arc<BarrierProcesses>,
     pub pass_counter: Counter,
@@ -62,6 +65,7 @@ impl KernelAccess {
             lease: file_system.environment().settings.lease,
             is_closing: AtomicBool::new(false),
             host_grace_period_time: Default::default(),
+            thread_scan: Default::default(),
             restoration_permits: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
             barrier_processes: Arc::default(),
             pass_counter: metrics

@@ -20,6 +20,7 @@ mod grace_period;
 mod handle;
 mod invalidation;
 mod kernel;
+mod padding_readers;
 mod pages;
 mod pending_reads;
 mod restoration;
@@ -40,7 +41,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use logmerge_fs::{Attributes, FileSystem, FileType, InodeNumber, LockMode};
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, Semaphore};
 use tokio::time::timeout;
 
 pub use self::abort::{delay_abort, run_until_aborted};
@@ -201,7 +202,10 @@ impl FileCaches {
 
     async fn release_files(&self, files: Vec<CachedFile>, retained: Option<LockMode>) {
         let has_reachable_pages = files.iter().any(|file| file.lock_state().has_reachable_pages);
-        visit_files(files, |file| async move { file.release_lock(retained).await }).await;
+        let permits = &Semaphore::new(MAX_CONCURRENT_FILES);
+        let release_file =
+            |file: CachedFile| async move { file.release_lock_with_permits(retained, permits).await };
+        futures::stream::iter(files).for_each_concurrent(None, release_file).await;
         if has_reachable_pages && self.kernel.watchdog.is_connection_aborted() {
             let evict_pages =
                 || async { _ = timeout(self.kernel.lease / 2, self.kernel.own_mount.evict_pages()).await };

@@ -11,6 +11,7 @@ use tokio::sync::Notify;
 
 use super::grace_period::FileUsers;
 use super::kernel::KernelAccess;
+use super::padding_readers::PaddedPage;
 use super::pages::PageState;
 use super::size::{KernelSize, SizeState};
 use super::state::FileState;
@@ -90,6 +91,7 @@ impl FileTable {
                 state_changed: Notify::new(),
                 watch: Mutex::default(),
                 users: FileUsers::default(),
+                padded_page: Mutex::default(),
                 next_assignment_time: Mutex::default(),
             })
         }))
@@ -132,6 +134,7 @@ pub struct SharedFile {
     /// Shared by the readable handles.
     pub(super) watch: Mutex<Weak<WatchedFile>>,
     pub(super) users: FileUsers,
+    pub(super) padded_page: Mutex<Option<PaddedPage>>,
     pub(super) next_assignment_time: Mutex<Option<Instant>>,
 }
 

@@ -83,6 +83,9 @@ impl OpenFiles {
         }
         let cache = CacheHandle::register(cached_file, kind, opener_id).await?;
         let keeps_pages = cache.finish_open(attributes.size_bytes).await?;
+        if kind.is_readable {
+            cache.wait_for_running_resize(&file, opener_id).await?;
+        }
         // Each write would have to drop the pages that such a reader has cached.
         let is_being_written = || {
             cache.has_local_writer() || cache.is_contended() && is_recently_modified(file_system, attributes)

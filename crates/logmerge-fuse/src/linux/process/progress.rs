@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use logmerge_runtime::HashSet;
-use procfs::process::{Process, Schedstat, all_processes};
+use procfs::process::{Process, Schedstat};
 
 use super::{KernelFunctions, SystemCall, ThreadStatistics, ThreadStatus, parse_thread_file};
 
@@ -164,8 +164,11 @@ pub async fn is_suspended(process_id: u32, duration: Duration) -> bool {
 }
 
 pub fn list_all_threads() -> Vec<u32> {
-    let processes = all_processes().into_iter().flatten().flatten();
-    processes.flat_map(|process| list_threads(&process)).map(|thread| thread.tid as u32).collect()
+    let list_ids = |path: String| {
+        let entries = std::fs::read_dir(path).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse::<u32>().ok())
+    };
+    list_ids("/proc".into()).flat_map(|process_id| list_ids(format!("/proc/{process_id}/task"))).collect()
 }
 
 /// The threads of `process_ids` and of their descendants.
@@ -216,14 +219,16 @@ impl RunnableThread {
             (self.start_cpu_time, self.is_start_exact) = (current.start_cpu_time, true);
         }
         current.start_cpu_time >= self.start_cpu_time + MIN_CPU_TIME
+            || ThreadStatistics::read(self.thread_id).has_flag(libc::PF_EXITING)
     }
 }
 
-/// Blocks until each of `thread_ids` that is runnable has slept or used CPU time, or until `deadline`.
-pub fn wait_for_runnable_threads(thread_ids: Vec<u32>, deadline: Option<Instant>) {
+/// Blocks until each of `thread_ids` that is runnable has slept, used CPU time or started to exit, or until `deadline`. Returns those that have not.
+pub fn wait_for_runnable_threads(thread_ids: Vec<u32>, deadline: Option<Instant>) -> Vec<u32> {
     let mut threads = Vec::from_iter(thread_ids.into_iter().filter_map(RunnableThread::read));
     while !threads.is_empty() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
         std::thread::sleep(RUNNABLE_POLL_INTERVAL);
         threads.retain_mut(|thread| !thread.has_progressed());
     }
+    threads.into_iter().map(|thread| thread.thread_id).collect()
 }

@@ -13,11 +13,17 @@ use rustix::io::ReadWriteFlags;
 
 use super::mappings::Mapping;
 use super::{
-    assert_no_mount_was_fenced, get_round_count, kill_leader, open_read_write, run_in_each_kernel_mode,
-    run_with_background,
+    Mounts, assert_no_mount_was_fenced, get_round_count, kill_leader, open_read_write, run_with_background,
 };
+use crate::fixture::Cluster;
+use crate::isolation::run_in_own_pid_namespace;
 
 const MAX_READ_BYTES: usize = 1 << 15;
+
+/// Most rounds of these tests make a mount scan all threads.
+fn run_in_each_kernel_mode(options: &str, test: impl Fn(&Cluster, &Mounts)) {
+    run_in_own_pid_namespace(|| super::run_in_each_kernel_mode(options, test))
+}
 
 pub fn read_with_sendfile(file: &File, mut offset: u64, length: usize) -> std::io::Result<Vec<u8>> {
     let (mut reader, writer) = std::io::pipe()?;
