@@ -4,9 +4,9 @@ Script and test: `known/k13-process-overwrites-own-input`. Found while fixing [k
 
 **Cause.** The overwrite guard exempted the process that had lost the change, since it could not tell an input from that process's other files.
 
-**Fix.** The mount [records the inputs](clients-other-session-expires-removal-guard.md). The process's first truncation or hole punch of one fails, unless another of its calls has been refused, or its lost change was of that file.
+**Fix.** The mount [records the inputs](clients-other-session-expires-removal-guard.md). The process's first truncation or hole punch of each fails, unless its lost change was of that file.
 
 **Cost.** That call also fails if the output did not depend on the file.
 
 **Open:** `known/k13-process-writes-over-own-input`, an expected failure, in which the process writes in place. The workload of the history checker sends the same requests: it reads one file, loses a write to
-a second, and overwrites the first. The checker allows no error there, and a descriptor that lost nothing must stay usable. Refusing a store through a mapping would likewise break the promise that stores after a fence are kept.
+a second, and overwrites the first. The checker allows no error from a write, and a descriptor that lost nothing must stay usable. Refusing a store through a mapping would likewise break the promise that stores after a fence are kept.

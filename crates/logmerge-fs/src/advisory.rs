@@ -273,6 +273,12 @@ impl File {
         self.description.status.has_lost_lock()
     }
 
+    /// Whether any open handle of this file has [lost a lock](Self::has_lost_lock).
+    pub fn has_handle_with_lost_lock(&self) -> bool {
+        self.to_file_system().fence_count() > 0
+            && self.description.shared.lock_holders.list_inodes_with_lost_lock().contains(&self.inode())
+    }
+
     /// Whether a lock has been requested through this handle, by an owner that has not closed the file since.
     pub fn has_lock_owner(&self) -> bool {
         let by_inode = self.description.shared.lock_holders.by_inode.read();

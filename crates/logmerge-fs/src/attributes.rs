@@ -58,6 +58,7 @@ impl FileSystem {
     /// Returns the target of the symlink `inode`.
     pub async fn read_link(&self, inode: InodeNumber) -> Result<PathBuf> {
         let target = self.run(|operation| read_symlink_target(operation, inode)).await?;
+        self.record_input(inode)?;
         Ok(OsString::from_vec(target.into()).into())
     }
 

@@ -179,15 +179,20 @@ impl FileSystem {
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
             ensure(!inode.is_directory(), libc::EPERM)?;
             ensure(inode.value.link_count > 0 || inode.has_flag(InodeValue::LINKABLE), libc::ENOENT)?;
+            if self.shared.losses.is_link_guarded(inode.number) {
+                return Ok(None);
+            }
             inode.value.link_count =
                 inode.value.link_count.checked_add(1).ok_or(Error::from_errno(libc::EMLINK))?;
             inode.value.flags &= !InodeValue::LINKABLE;
             inode.update_ctime(operation);
             inode.store(operation)?;
             inode.to_entry().store(operation, &key)?;
-            Ok((inode.to_attributes(), operation.get_transaction()))
+            Ok(Some((inode.to_attributes(), operation.get_transaction())))
         };
-        let (attributes, transaction) = self.run_change(&[parent, inode], link).await?;
+        let linked = self.run_change(&[parent, inode], link).await?;
+        let (attributes, transaction) =
+            linked.ok_or_else(|| self.shared.losses.report_guarded_link(inode))?;
         self.shared.losses.record_rename(&transaction, [inode; 2]);
         Ok(attributes)
     }

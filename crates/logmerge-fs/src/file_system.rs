@@ -255,10 +255,10 @@ impl FileSystem {
     }
 
     /// Declares that the caller may read `inode`. If its [session](Kernel::get_session_id) loses a change, that file is guarded.
-    pub fn record_input(&self, inode: InodeNumber) {
-        if let Some(process) = self.get_caller_process() {
-            self.shared.losses.record_read(process, inode);
-        }
+    ///
+    /// Fails with `EIO`, once, if this process's rename of `inode` has failed because that file has lost a change.
+    pub fn record_input(&self, inode: InodeNumber) -> Result<()> {
+        self.get_caller_process().map_or(Ok(()), |process| self.shared.losses.record_read(process, inode))
     }
 
     /// Returns each [process](Kernel::get_process_id) with a lost change, and counts its callers' losses as reported.

@@ -1,7 +1,7 @@
 //! Who must be told that a fence discarded uncommitted changes.
 //!
 //! A handle that lost a change or an advisory lock fails until it is closed. The next commit of each caller, and
-//! the next `fsync` or `rename` of each inode, that lost a change fails once.
+//! the next `fsync` or `rename` and the next `link` of each inode, that lost a change fails once.
 //!
 //! Unlike a crash, a fence leaves programs running. One that then renames or removes something would publish an
 //! output that is incomplete, or delete the input of one that is gone. So that call fails once as well.
@@ -14,6 +14,7 @@
 //! until it closes that handle. The same holds for every other process that has a descriptor of it. Their descendants
 //! cannot overwrite, truncate, rename or remove anything.
 
+use std::collections::hash_map::Entry;
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
@@ -73,6 +74,8 @@ struct MountGuard {
     has_refused_owner_rename: bool,
     /// The inode of the process's refused removal. A process that repeats that call has not ignored the error.
     refused_inode: Option<InodeNumber>,
+    /// After a failed writeback, other sessions must be able to free space.
+    is_limited_to_session: bool,
     /// Indexed by [`CallClass`].
     first_refusal_times: [Option<Instant>; 3],
 }
@@ -98,7 +101,8 @@ impl MountGuard {
         let has_refused_owner =
             if is_rename { self.has_refused_owner_rename } else { self.has_refused_owner };
         !(self.is_expired_for(CallClass::for_removal(owner, remover))
-            || owner.id == remover.id && has_refused_owner)
+            || owner.id == remover.id && has_refused_owner
+            || self.is_limited_to_session && owner.session_id != remover.session_id)
     }
 }
 
@@ -110,6 +114,10 @@ struct TransactionChanges {
     inodes: HashSet<InodeNumber>,
     /// Inodes that have only got another name. Their next `fsync` fails, but a program may repeat the rename.
     renamed_inodes: HashSet<InodeNumber>,
+    /// Those of `inodes` whose `link` has been refused. That is no report, since programs then try a rename.
+    refused_link_inodes: HashSet<InodeNumber>,
+    /// The process and inode of each rename that was refused for `inodes`. Programs then try a copy, so its next open fails too.
+    refused_renames: HashSet<(u32, InodeNumber)>,
     /// Callers whose next rename or removal fails if the transaction is lost.
     guarded_caller_ids: HashSet<u32>,
     guard_start_time: Option<Instant>,
@@ -142,7 +150,8 @@ impl TransactionChanges {
             && self.guard_start_time.get_or_insert_with(Instant::now).elapsed() > REMOVAL_GUARD_DURATION
         {
             self.guarded_caller_ids = HashSet::default();
-            self.mount_guards.retain(|_, guard| !guard.is_expired());
+            // The next failed writeback would add the guard again.
+            self.mount_guards.retain(|_, guard| !guard.is_expired() || guard.is_limited_to_session);
         }
     }
 }
@@ -169,6 +178,8 @@ fn find_or_add_transaction(
             guard_start_time,
             renamed_inodes: HashSet::default(),
             mount_guards: HashMap::default(),
+            refused_link_inodes: HashSet::default(),
+            refused_renames: HashSet::default(),
             loss_time: None,
             inputs: LostInputs::default(),
             is_reported_by_syncfs: false,
@@ -288,8 +299,34 @@ impl LossTracker {
         }
     }
 
-    pub fn record_read(&self, process: CallerProcess, inode: InodeNumber) {
+    /// Fails, once, if `process` has been refused a rename of `inode` because that file has lost a change.
+    pub fn record_read(&self, process: CallerProcess, inode: InodeNumber) -> Result<()> {
         self.recent_reads.lock().record_read(process.session_id, inode);
+        fail_if_lost(
+            self.may_have_losses.load(Ordering::Acquire)
+                && self
+                    .history
+                    .lock()
+                    .iter_mut()
+                    .any(|changes| changes.refused_renames.remove(&(process.id, inode))),
+        )
+    }
+
+    /// Whether `inode` has lost a change that has not been reported, and no `link` of it has been refused.
+    pub fn is_link_guarded(&self, inode: InodeNumber) -> bool {
+        self.may_have_losses.load(Ordering::Acquire)
+            && self.lock_history().iter().any(|changes| {
+                changes.is_lost()
+                    && changes.inodes.contains(&inode)
+                    && !changes.refused_link_inodes.contains(&inode)
+            })
+    }
+
+    pub fn report_guarded_link(&self, inode: InodeNumber) -> Error {
+        for changes in self.history.lock().iter_mut().filter(|changes| changes.is_lost()) {
+            changes.refused_link_inodes.extend(changes.inodes.get(&inode));
+        }
+        Error::with_kind(ErrorKind::Fenced, format!("the file to link has lost a change (inode={inode})"))
     }
 
     pub fn record_change(
@@ -416,7 +453,12 @@ impl LossTracker {
         let changes = find_or_add_transaction(&mut history, transaction);
         (changes.failed_writeback, changes.is_reported_by_syncfs) = (Some((inode, error.clone())), false);
         changes.inodes.insert(inode);
-        changes.mount_guards.extend(processes.map(|process| (process, MountGuard::default())));
+        for process in processes {
+            if let Entry::Vacant(entry) = changes.mount_guards.entry(process) {
+                entry.insert(MountGuard { is_limited_to_session: true, ..MountGuard::default() });
+                changes.inputs.add_owners([process].into_iter(), &self.recent_reads.lock());
+            }
+        }
         self.may_have_losses.store(true, Ordering::Release);
     }
 
@@ -472,6 +514,7 @@ impl LossTracker {
                 && *failed_inode == inode
             {
                 process.map(|process| changes.mount_guards.remove(&process));
+                changes.inputs.remove_owners(|owner| Some(*owner) == process);
                 if changes.inodes.remove(&inode) {
                     result = Err(error.clone());
                 }
@@ -536,7 +579,7 @@ impl LossTracker {
             // A process may repeat its lost changes, and keep updating its other files.
             let includes_own_inputs = kind == Overwrite::Deallocation && !changes.inodes.contains(&inode);
             if changes.inputs.is_guarded(inode, process, includes_own_inputs) {
-                changes.inputs.record_refusal(Some(inode), process);
+                changes.inputs.record_refusal(inode, process);
                 is_refused = true;
             }
             if changes.loss_time.is_some_and(|time| ctime > time) {
@@ -566,8 +609,14 @@ impl LossTracker {
         let (process, mut writeback_error) = (caller.get_caller_process(), None);
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
-            process.inspect(|process| changes.inputs.record_refusal(removed, *process));
             let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
+            if is_cause && let Some((process, inode)) = process.zip(source) {
+                changes.refused_renames.insert((process.id, inode));
+            }
+            if let Some((process, inode)) = process.zip(removed) {
+                is_cause |= changes.inputs.is_guarded(inode, process, true);
+                changes.inputs.record_refusal(inode, process);
+            }
             for (owner, guard) in &mut changes.mount_guards {
                 if let Some(process) = process
                     && guard.refuses_removal(*owner, process, source.is_some())

@@ -1,6 +1,7 @@
 //! The files from which a lost change may have been derived, and whose contents may therefore be the only copy.
 //!
-//! An **input** is a file that the session of a process with a lost change had opened for reading, or whose rename or link was lost.
+//! An **input** is a file that the session of a process with a lost change had opened for reading or read as a symlink, or whose
+//! rename or link was lost.
 //! Each has its own timeout, which only a refused call on that file starts. So no unrelated call and no delay ends its guard.
 
 use logmerge_format::InodeNumber;
@@ -33,6 +34,8 @@ struct Input {
     /// The sessions that have read it. Empty if it counts for every session.
     session_ids: Vec<u32>,
     first_refusal_time: Option<Instant>,
+    /// The owners to which a call on it has been refused.
+    refused_process_ids: Vec<u32>,
 }
 
 impl Input {
@@ -45,8 +48,8 @@ impl Input {
 #[derive(Default)]
 pub(crate) struct LostInputs {
     inputs: HashMap<InodeNumber, Input>,
-    /// The processes whose loss no commit has reported, and whether a call of theirs has been refused.
-    owners: HashMap<CallerProcess, bool>,
+    /// The processes whose loss no commit has reported.
+    owners: HashSet<CallerProcess>,
 }
 
 impl LostInputs {
@@ -57,7 +60,7 @@ impl LostInputs {
     pub fn add_owners(&mut self, owners: impl Iterator<Item = CallerProcess>, reads: &RecentReads) {
         let mut session_ids = HashSet::default();
         for owner in owners {
-            self.owners.entry(owner).or_default();
+            self.owners.insert(owner);
             session_ids.insert(owner.session_id);
         }
         let reads = reads.previous.iter().chain(&reads.current);
@@ -78,29 +81,32 @@ impl LostInputs {
 
     /// Removes the owners to which a commit has reported the loss.
     pub fn remove_owners(&mut self, is_reported: impl Fn(&CallerProcess) -> bool) {
-        self.owners.retain(|owner, _| !is_reported(owner));
+        self.owners.retain(|owner| !is_reported(owner));
         if self.owners.is_empty() {
             *self = Self::default();
         }
     }
 
     /// Whether `caller` must not destroy the contents of `inode`. The inputs of its own loss count only if `includes_own_inputs`,
-    /// and until one of its calls has been refused.
+    /// and each only once: `mv` and `rm -r` continue after an error, but a process that repeats a call has noticed it.
     pub fn is_guarded(&self, inode: InodeNumber, caller: CallerProcess, includes_own_inputs: bool) -> bool {
         self.inputs.get(&inode).is_some_and(|input| {
             input.first_refusal_time.is_none_or(|time| time.elapsed() <= REMOVAL_GUARD_DURATION)
-                && self.owners.iter().any(|(owner, is_refused)| {
+                && self.owners.iter().any(|owner| {
                     input.is_of_session(owner.session_id)
-                        && (owner.id != caller.id || includes_own_inputs && !is_refused)
+                        && (owner.id != caller.id
+                            || includes_own_inputs && !input.refused_process_ids.contains(&caller.id))
                 })
         })
     }
 
     /// Records that a call of `caller`, which would have destroyed `inode`, has been refused.
-    pub fn record_refusal(&mut self, inode: Option<InodeNumber>, caller: CallerProcess) {
-        if let Some(input) = inode.and_then(|inode| self.inputs.get_mut(&inode)) {
+    pub fn record_refusal(&mut self, inode: InodeNumber, caller: CallerProcess) {
+        if let Some(input) = self.inputs.get_mut(&inode) {
             input.first_refusal_time.get_or_insert_with(Instant::now);
+            if self.owners.contains(&caller) && !input.refused_process_ids.contains(&caller.id) {
+                input.refused_process_ids.push(caller.id);
+            }
         }
-        self.owners.entry(caller).and_modify(|is_refused| *is_refused = true);
     }
 }

@@ -13,8 +13,8 @@
 //! | `ENODATA` from a read, its code for a truncated file | A fence during the request, which can discard the client's own writes to the file that it has opened |
 //! | `ESTALE` | None: every call takes a path |
 //!
-//! A refusal, or a fence before the request, explains one error of each row for each thread or directory. On a mount it explains one
-//! more failed change of a name for the process, whose first rename is refused even after a refused removal.
+//! A refusal, or a fence before the request, explains one error of each row for each thread or directory. A mount also refuses to remove
+//! each file that the process had read, so there it explains every failed change of a name until the thread's next commit.
 
 use std::collections::BTreeMap;
 
@@ -110,7 +110,6 @@ struct ErrorChecker<'a> {
     threads: BTreeMap<ThreadId, ThreadCauses>,
     /// For each directory that the process has changed.
     directory_fences: BTreeMap<Object, CauseCursor>,
-    rename_fences: CauseCursor,
 }
 
 impl ErrorChecker<'_> {
@@ -185,17 +184,11 @@ impl ErrorChecker<'_> {
             }
             (libc::EIO, Request::Change(object, change)) if object.is_name() => {
                 let directory = self.directory_fences.get_mut(&object).filter(|_| change == Change::Remove);
-                let is_earlier_refusal = |other: &Operation| {
-                    !std::ptr::eq(other, operation)
-                        && other.invoke_time < end_time
-                        && matches!(other.response, Some(Response::Failed { errno: libc::EIO }))
-                        && matches!(other.request, Request::Change(changed, Change::Create(_) | Change::Remove) if changed.is_name())
-                };
+                let mut unreported_fences =
+                    CauseCursor { earliest_time: thread.commit_fences.earliest_time, first_unused_index: 0 };
                 take_loss(&mut thread.name_change_fences)
                     || directory.is_some_and(take_loss)
-                    || process.waits_for_admission
-                        && process.operations.iter().any(is_earlier_refusal)
-                        && take_loss(&mut self.rename_fences)
+                    || process.waits_for_admission && take_loss(&mut unreported_fences)
             }
             _ => false,
         }
@@ -234,16 +227,9 @@ pub(super) fn check_errors(
     max_clock_skew: u64,
     report: &mut HistoryReport,
 ) {
-    let (threads, directory_fences, rename_fences) = Default::default();
-    let mut checker = ErrorChecker {
-        directories,
-        process,
-        events,
-        max_clock_skew,
-        threads,
-        directory_fences,
-        rename_fences,
-    };
+    let (threads, directory_fences) = Default::default();
+    let mut checker =
+        ErrorChecker { directories, process, events, max_clock_skew, threads, directory_fences };
     for operation in &process.operations {
         match operation.response {
             Some(Response::Corrupt(_)) => {

@@ -339,6 +339,22 @@ fn loss_is_reported_once_and_only_if_a_change_was_uncommitted() {
 }
 
 #[test]
+fn mount_refuses_removals_only_until_a_commit_reports_the_loss() {
+    let write = (3, change_file(Write(7)), Done);
+    let [failed_commit, failed_removal] =
+        [Commit, change_file(Remove)].map(|request| (3, request, Failed { errno: libc::EIO }));
+    for (calls, fence_time, expected_count) in [
+        ([&write, &failed_removal, &failed_removal, &failed_commit], 15, 0),
+        ([&write, &failed_removal, &failed_commit, &failed_removal], 15, 1),
+        ([&write, &failed_removal, &failed_removal, &failed_commit], 35, 2),
+    ] {
+        let fence = EventKind::Fence { client_id: 3, last_applied_transaction: 0 };
+        let violations = check_calls_with_events(&calls.map(Clone::clone), [(fence_time, fence)]);
+        assert_eq!(violations, vec![UnexpectedError; expected_count], "{calls:?}");
+    }
+}
+
+#[test]
 fn repeated_history_is_refused() {
     let records = [create_records(&[]), create_records(&[])].concat();
     assert_eq!(list_violations(&records, &[], 0), [MalformedHistory; 3]);

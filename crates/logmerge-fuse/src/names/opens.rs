@@ -43,7 +43,7 @@ impl KernelNames {
         self.attributes.prepare_open_reply(caller.caller().id, attributes).await;
         self.attributes.recheck_access(caller, inode, to_access_mask(flags)).await?;
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
-            caller.record_input(inode);
+            caller.record_input(inode)?;
         }
         let mut reply = self.files.open_file(caller, file, &attributes, flags).await?;
         self.finish_open(caller, &mut reply);
