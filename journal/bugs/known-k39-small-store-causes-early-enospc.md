@@ -8,4 +8,4 @@ This was the known issue K39. In `known/k39-small-store-causes-early-enospc`, tw
 
 **Cost.** Such a cluster with a store below 8 GiB has more segments in its ledger.
 
-**Limits.** A writer reads the capacities from `cluster.toml` when it starts, so it does not adapt to a smaller store that is added later. `ENOSPC` also still comes early if a merge that would free space takes over three leases, which is the documented bound of that wait.
+**Limits.** `ENOSPC` still comes early if a merge that would free space takes over three leases, which is the documented bound of that wait.

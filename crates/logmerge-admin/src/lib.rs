@@ -70,8 +70,9 @@ impl AdminClient {
                 retired_version.get_or_insert(status.ledger_version);
             }
             // A new leader counts every store as down until its first report.
-            let versions =
-                status.stores.iter().filter(|store| store.up).map(|store| store.reconciled_version);
+            let versions = status.stores.iter().filter(|store| store.up).map(|store| {
+                if store.write_error.is_some() { store.freed_version } else { store.reconciled_version }
+            });
             (retired_version.is_some() && versions.min() >= retired_version)
                 || status.stores.iter().any(|store| store.lost_blocks > 0)
         };

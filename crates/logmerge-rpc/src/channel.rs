@@ -290,10 +290,7 @@ impl<T: DeserializeOwned> Receiver<T> {
     }
 
     /// Calls `report_progress` while a message has partly arrived. Cancel-safe.
-    pub(crate) async fn receive_with_progress(
-        &mut self,
-        report_progress: impl FnMut(),
-    ) -> Result<T, RpcError> {
+    pub async fn receive_with_progress(&mut self, report_progress: impl FnMut()) -> Result<T, RpcError> {
         let read_count = self.decoder.get_read_count();
         let message = self.decoder.read_message_with_progress(&mut self.stream, report_progress);
         let result = self.state.receiving_stopped.run_until_cancelled(message).await;

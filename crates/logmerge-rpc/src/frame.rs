@@ -91,18 +91,19 @@ impl FrameDecoder {
         self.read_message_with_progress(stream, || {}).await
     }
 
-    /// Calls `report_progress` before each further read of an incomplete frame. Cancel-safe.
+    /// Calls `report_progress` after each read that leaves a frame incomplete. Cancel-safe.
     pub(crate) async fn read_message_with_progress<T: DeserializeOwned>(
         &mut self,
         stream: &mut (impl AsyncRead + Unpin),
         mut report_progress: impl FnMut(),
     ) -> Result<T, RpcError> {
+        let initial_read_count = self.read_count;
         loop {
             if let Some(message) = self.decode_message()? {
                 return Ok(message);
             }
             self.resize_buffer()?;
-            if !self.buffer.is_empty() {
+            if self.read_count != initial_read_count {
                 report_progress();
             }
             if stream.read_buf(&mut self.buffer).await? == 0 {

@@ -168,8 +168,13 @@ pub enum StreamReceiver<Rx> {
 impl<Rx: DeserializeOwned> StreamReceiver<Rx> {
     /// See [`Receiver::receive`].
     pub async fn receive(&mut self) -> Result<Rx, RpcError> {
+        self.receive_with_progress(|| {}).await
+    }
+
+    /// See [`Receiver::receive_with_progress`]. A multiplexed stream reports no progress.
+    pub async fn receive_with_progress(&mut self, report_progress: impl FnMut()) -> Result<Rx, RpcError> {
         match self {
-            Self::Direct(receiver) => receiver.receive().await,
+            Self::Direct(receiver) => receiver.receive_with_progress(report_progress).await,
             Self::Multiplexed(receiver) => {
                 receiver.recv().await.ok_or_else(|| RpcError::Disconnected("multiplexed stream ended".into()))
             }

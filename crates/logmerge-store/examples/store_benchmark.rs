@@ -61,7 +61,7 @@ async fn run_mock_leader(mut listener: Listener, map: ClusterMap) {
                 };
                 ServerResponse::CommittedPosition { record, generations: Vec::new() }
             }
-            _ => ServerResponse::ClusterMap(map.clone()),
+            _ => ServerResponse::ClusterMap { map: map.clone(), min_capacity_bytes: None },
         }))
     };
     loop {

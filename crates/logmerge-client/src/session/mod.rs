@@ -293,6 +293,10 @@ async fn run_stream(
                 let mut state = shared.state.lock();
                 match message {
                     Ok(ServerMessage::RelayHeartbeat) => {}
+                    // The next renewal starts the search again.
+                    Ok(ServerMessage::ReceiveProgress) => {
+                        (unanswered_renewal_count, search) = (unanswered_renewal_count.min(2), None);
+                    }
                     Ok(ServerMessage::Opened { client_id, raft_index, leader_time, position }) => {
                         state.process.last_position = Some(position);
                         shared.blocks.set_generation_nonce(position.generation_nonce);

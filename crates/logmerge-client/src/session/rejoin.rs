@@ -14,6 +14,9 @@ use tokio::time::sleep;
 use crate::client::Shared;
 use crate::state::Lifecycle;
 
+/// The request and its answer each exceed a jumbo frame, since a path that passes only small packets carries no block.
+static PROBE_SEGMENT_IDS: [SegmentId; 1024] = [SegmentId(u64::MAX - 1); 1024];
+
 /// Also returns when the client is being closed.
 pub(crate) async fn wait_for_stores(shared: &Shared) {
     let wait_for_connectivity = async {
@@ -43,7 +46,7 @@ fn count_unwritable_groups(map: &ClusterMap, reached_ids: &BTreeSet<StoreId>) ->
 async fn has_store_connectivity(shared: &Shared) -> bool {
     let Ok(map) = shared.blocks.refresh_map().await else { return false };
     let probe_store =
-        |id: StoreId| async move { shared.blocks.list_blocks(id, &[SegmentId(0)]).await.ok().map(|_| id) };
+        |id: StoreId| async move { shared.blocks.list_blocks(id, &PROBE_SEGMENT_IDS).await.ok().map(|_| id) };
     let probes = FuturesUnordered::from_iter(map.store_addresses.keys().copied().map(probe_store));
     let mut answers = std::pin::pin!(probes.take_until(sleep(shared.settings().lease / 4)));
     let mut reached_ids = BTreeSet::new();

@@ -91,7 +91,11 @@ pub enum ServerRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerResponse {
     Done,
-    ClusterMap(ClusterMap),
+    /// `min_capacity_bytes` is of the smallest store, or `None` if it is unknown.
+    ClusterMap {
+        map: ClusterMap,
+        min_capacity_bytes: Option<u64>,
+    },
     MapEpoch(u64),
     /// `generations` is empty if `record` has the request's `accepted_nonce`.
     CommittedPosition {
@@ -144,6 +148,8 @@ pub struct StoreReport {
     pub reconciled_epoch: u64,
     /// The store has fetched and dropped blocks up to this ledger version.
     pub reconciled_version: u64,
+    /// It has dropped blocks up to this version, even if it cannot store those that it lacks.
+    pub freed_version: u64,
     /// Live blocks that neither this store nor any other replica has intact.
     pub lost_blocks: u64,
     /// Live blocks that the store has yet to fetch.

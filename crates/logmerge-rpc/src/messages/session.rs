@@ -123,6 +123,8 @@ pub enum ServerMessage {
     },
     /// From a relay that has sent nothing else for a hundredth of a lease, so that its failure is noticed early.
     RelayHeartbeat,
+    /// More of a long message has arrived. The client's renewals wait behind it, so their delay is no reason to replace the stream.
+    ReceiveProgress,
     /// Also a lease renewal, counted from the time at which `Open` was sent.
     Opened {
         client_id: ClientId,

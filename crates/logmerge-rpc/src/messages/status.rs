@@ -143,6 +143,7 @@ pub struct StoreStatus {
     pub used_bytes: u64,
     pub capacity_bytes: u64,
     pub reconciled_version: u64,
+    pub freed_version: u64,
     /// Live blocks that neither this store nor any other replica has intact.
     pub lost_blocks: u64,
     pub membership: StoreMembership,

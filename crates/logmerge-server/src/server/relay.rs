@@ -13,6 +13,7 @@ use tokio::time::{Instant, MissedTickBehavior, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::Node;
+use crate::session::receive_progress::ProgressTimer;
 
 struct RelayConnection {
     leader_index: u32,
@@ -75,6 +76,7 @@ impl Node {
         relay: &RelayThread,
     ) -> Result<std::convert::Infallible, RpcError> {
         let heartbeat_interval = self.transport.environment().settings.lease.min(incoming.peer_lease) / 100;
+        let mut progress_timer = ProgressTimer::new(incoming.peer_lease);
         let (client_sender, mut client_receiver) = incoming.into_channel::<ServerMessage, ClientMessage>();
         let timeout = self.transport.environment().settings.lease / 2;
         let multiplexer =
@@ -90,6 +92,8 @@ impl Node {
         client_sender.send(&leader_receiver.receive().await?)?;
         let (mut is_idle, mut commit_time) = (false, Instant::now());
         loop {
+            let report_progress =
+                || progress_timer.run_if_due(|| _ = client_sender.send(&ServerMessage::ReceiveProgress));
             tokio::select! {
                 biased;
                 message = leader_receiver.receive() => {
@@ -99,7 +103,8 @@ impl Node {
                     is_idle = false;
                     client_sender.send(&message?)?;
                 }
-                message = client_receiver.receive() => {
+                message = client_receiver.receive_with_progress(report_progress) => {
+                    progress_timer.restart();
                     if let Ok(ClientMessage::Commit { .. }) = message {
                         commit_time = Instant::now();
                     }

@@ -57,6 +57,13 @@ fn convert_replica_error(error: ReplicaError) -> ServerError {
     ServerError::Rejected(error.to_string())
 }
 
+fn build_map_response(state: &ClusterState) -> ServerResponse {
+    let map = state.cluster_map().clone();
+    let capacities =
+        map.store_addresses.keys().filter_map(|store_id| state.get_store_capacity_bytes(*store_id).ok());
+    ServerResponse::ClusterMap { min_capacity_bytes: capacities.min(), map }
+}
+
 fn check_store(state: &ClusterState, store_id: StoreId) -> Result<(), ServerError> {
     state.get_store_capacity_bytes(store_id).map(drop).map_err(ServerError::Rejected)
 }
@@ -143,9 +150,7 @@ impl Node {
 impl Leader {
     async fn handle_request(&self, request: ServerRequest) -> Result<ServerResponse, ServerError> {
         Ok(match request {
-            ServerRequest::GetClusterMap => {
-                ServerResponse::ClusterMap(self.read_confirmed_state().await?.cluster_map().clone())
-            }
+            ServerRequest::GetClusterMap => build_map_response(&self.read_confirmed_state().await?),
             ServerRequest::RegisterStore {
                 store_id,
                 address,
@@ -156,9 +161,10 @@ impl Leader {
                 self.check_store_address(store_id, &address)?;
                 let store = StoreSpec { store_id, address, capacity_bytes, has_blocks, failure_domain };
                 self.propose_command(Command::RegisterStore(store)).await?;
-                let map = self.leadership.read(|state| state.cluster_map().clone());
-                tracing::info!(store_id = store_id.0, capacity_bytes, epoch = map.epoch, "store registered");
-                ServerResponse::ClusterMap(map)
+                let (epoch, response) =
+                    self.leadership.read(|state| (state.cluster_map().epoch, build_map_response(state)));
+                tracing::info!(store_id = store_id.0, capacity_bytes, epoch, "store registered");
+                response
             }
             ServerRequest::ReportStore(report) => {
                 let state = self.leadership.read_async(ClusterState::clone_without_log_index).await;

@@ -191,6 +191,7 @@ impl Leader {
                     && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
                 reconciled_version: report.reconciled_version,
+                freed_version: report.freed_version,
                 lost_blocks: report.lost_blocks,
                 refusal: None,
                 write_error: report.write_error.filter(|_| up),

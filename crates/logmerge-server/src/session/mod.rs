@@ -2,6 +2,7 @@
 
 mod admission;
 mod lease;
+pub(crate) mod receive_progress;
 mod reference_clock;
 mod relay_policy;
 mod soft_state;

@@ -15,6 +15,7 @@ use tokio::time::Instant;
 use super::Context;
 use super::admission::CreditRequest;
 use super::lease::SharedLease;
+use super::receive_progress::ProgressTimer;
 use super::soft_state::{StreamError, StreamId};
 use super::validation::validate_message;
 use crate::state::{ClusterState, Command, Output};
@@ -184,7 +185,15 @@ impl<'a> Stream<'a> {
         lease: &SharedLease,
         mut outgoing: mpsc::UnboundedReceiver<ServerMessage>,
     ) -> Result<std::convert::Infallible, StreamError> {
+        let mut progress_timer = ProgressTimer::new(lease.lock().duration);
         loop {
+            let report_progress = || {
+                progress_timer.run_if_due(|| {
+                    if lease.lock().try_renew(self.context.get_time()) {
+                        _ = self.sender.send(&ServerMessage::ReceiveProgress);
+                    }
+                })
+            };
             tokio::select! {
                 biased;
                 Some(reply) = self.replies.next() => {
@@ -199,7 +208,8 @@ impl<'a> Stream<'a> {
                     }
                 }
                 message = outgoing.recv() => self.sender.send(&message.ok_or(StreamError::Superseded)?)?,
-                message = receiver.receive(), if self.replies.len() < MAX_PENDING_REPLIES => {
+                message = receiver.receive_with_progress(report_progress), if self.replies.len() < MAX_PENDING_REPLIES => {
+                    progress_timer.restart();
                     self.handle_message(message?, lease).await?;
                 }
             }

@@ -27,6 +27,7 @@ use crate::protocol::{MAX_LISTED_SEGMENTS, StoreRequest, StoreResponse};
 /// A cluster map that has placement groups, with a connection for each store.
 pub(crate) struct Placement {
     pub map: Arc<ClusterMap>,
+    min_capacity_bytes: Option<u64>,
     connections: HashMap<StoreId, Arc<StoreConnection>>,
 }
 
@@ -199,7 +200,9 @@ impl BlockClient {
             if *completed_number <= earlier_refresh_count {
                 let refresh_number = self.0.started_refresh_count.fetch_add(1, Ordering::SeqCst) + 1;
                 match self.0.server_client.call(ServerRequest::GetClusterMap).await {
-                    Ok(ServerResponse::ClusterMap(map)) => self.install_map(map),
+                    Ok(ServerResponse::ClusterMap { map, min_capacity_bytes }) => {
+                        self.install_map(map, min_capacity_bytes)
+                    }
                     Ok(_) => return Err(create_error("unexpected response")),
                     Err(error) => return Err(create_error(&error.to_string())),
                 }
@@ -212,7 +215,7 @@ impl BlockClient {
     }
 
     /// Ignores a map older than the cached one, which a deposed leader may send.
-    pub(crate) fn install_map(&self, map: ClusterMap) {
+    pub(crate) fn install_map(&self, map: ClusterMap, min_capacity_bytes: Option<u64>) {
         let mut placement = self.0.placement.write();
         if map.groups.is_empty() {
             return;
@@ -229,6 +232,6 @@ impl BlockClient {
             }
         };
         let connections = map.store_addresses.iter().map(get_connection).collect();
-        *placement = Some(Arc::new(Placement { map: Arc::new(map), connections }));
+        *placement = Some(Arc::new(Placement { map: Arc::new(map), min_capacity_bytes, connections }));
     }
 }

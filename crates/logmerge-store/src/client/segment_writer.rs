@@ -27,14 +27,21 @@ const BATCH_BYTES: usize = 512 << 10;
 const MAX_CONCURRENT_BATCHES: usize = 8;
 
 /// A segment cannot be divided between stores. So it must be much smaller than each, unless all of them hold every segment.
-fn compute_segment_limit(ClusterConfig { stores, settings, .. }: &ClusterConfig) -> usize {
-    let min_capacity =
-        stores.iter().map(|store| store.capacity).min().filter(|_| stores.len() > REPLICA_COUNT);
-    min_capacity.map_or(MAX_SEGMENT_BYTES, |capacity| {
-        (capacity.as_u64() as usize / MIN_SEGMENTS_PER_STORE)
-            .max(settings.dirty_limit.as_u64() as usize / MAX_SEGMENTS_PER_DIRTY_LIMIT)
-            .clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
-    })
+/// The map has the stores that were added after this process read its configuration.
+fn compute_segment_limit(client: &BlockClient) -> usize {
+    let ClusterConfig { stores, settings, .. } = &**client.0.transport.config();
+    let (mapped_count, mapped_capacity) = client
+        .get_cached_placement()
+        .map_or((0, None), |placement| (placement.map.store_addresses.len(), placement.min_capacity_bytes));
+    let min_capacity = stores.iter().map(|store| store.capacity.as_u64()).chain(mapped_capacity).min();
+    min_capacity.filter(|_| stores.len().max(mapped_count) > REPLICA_COUNT).map_or(
+        MAX_SEGMENT_BYTES,
+        |capacity| {
+            (capacity as usize / MIN_SEGMENTS_PER_STORE)
+                .max(settings.dirty_limit.as_u64() as usize / MAX_SEGMENTS_PER_DIRTY_LIMIT)
+                .clamp(MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
+        },
+    )
 }
 
 #[async_trait]
@@ -114,7 +121,6 @@ pub struct SegmentWriter {
     /// `None` if the next block starts a segment.
     next_id: Option<BlockId>,
     segment_bytes: usize,
-    max_segment_bytes: usize,
     unflushed: UnflushedWrites,
     finished_segments: Vec<SegmentId>,
     /// Set during each call, and so still set after one that failed or was cancelled.
@@ -126,7 +132,6 @@ impl SegmentWriter {
     /// Allocates nothing until the first block.
     pub fn new(client: BlockClient, allocator: Arc<dyn SegmentAllocator>) -> Self {
         Self {
-            max_segment_bytes: compute_segment_limit(client.0.transport.config()),
             client,
             allocator,
             next_id: None,
@@ -199,7 +204,10 @@ impl BlockWriter for SegmentWriter {
         };
         self.next_id = Some(BlockId { block_index: id.block_index + 1, ..id });
         self.segment_bytes += contents.len();
-        if self.segment_bytes >= self.max_segment_bytes || id.block_index + 1 == MAX_SEGMENT_BLOCKS {
+        if (self.segment_bytes >= MIN_SEGMENT_BYTES
+            && self.segment_bytes >= compute_segment_limit(&self.client))
+            || id.block_index + 1 == MAX_SEGMENT_BLOCKS
+        {
             self.finish_segment();
         }
         let block = Block::new(id, contents);

@@ -129,17 +129,19 @@ impl NodeState {
             failure_domain,
         };
         self.is_registered.store(false, Ordering::SeqCst);
-        let map = loop {
+        let (map, min_capacity_bytes) = loop {
             self.exchange_position().await;
             match self.server_client.call(request.clone()).await {
-                Ok(ServerResponse::ClusterMap(map)) => break map,
+                Ok(ServerResponse::ClusterMap { map, min_capacity_bytes }) => {
+                    break (map, min_capacity_bytes);
+                }
                 result => tracing::error!(store_id = self.store_id.0, ?result, "register store failed"),
             }
             tokio::time::sleep(self.get_lease()).await;
         };
         tracing::info!(store_id = self.store_id.0, epoch = map.epoch, capacity_bytes, "store registered");
         let is_index_current = self.observe_epoch(map.epoch).is_ok();
-        self.block_client.install_map(map);
+        self.block_client.install_map(map, min_capacity_bytes);
         self.is_registered.store(is_index_current, Ordering::SeqCst);
     }
 }

@@ -253,6 +253,7 @@ impl Reconciler {
         }
         let progress = state.missing_blocks.lock().compute_progress();
         let missing_block_count = state.missing_blocks.lock().count_blocks();
+        let freed_version = state.missing_blocks.lock().examined.version;
         let has_corrupt_blocks =
             self.has_unlisted_corruption || state.missing_blocks.lock().has_corrupt_segments();
         let placement_progress = state.block_client.get_cached_placement().map(|placement| {
@@ -266,6 +267,7 @@ impl Reconciler {
             used_bytes: state.storage.get_used_bytes(),
             reconciled_epoch: progress.map_epoch,
             reconciled_version: progress.version,
+            freed_version,
             lost_blocks: state.missing_blocks.lock().lost_block_count,
             missing_block_count,
             fetched_block_count: state.fetched_blocks.get(),

@@ -1,7 +1,5 @@
 //! The identity file, which binds a data directory to one store of one cluster.
 
-use std::io;
-
 use logmerge_format::{FORMAT_VERSION, StoreId, check_format_version};
 use logmerge_runtime::{ClusterId, Disk, TEMPORARY_SUFFIX, replace_file};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
@@ -41,7 +39,8 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
     }
     let file_names = disk.list_files()?;
     if file_names.iter().all(|name| name.strip_suffix(TEMPORARY_SUFFIX) == Some(IDENTITY_FILE_NAME)) {
-        write_identity(disk, options, Geometry::choose_zone_bytes(options.max_file_bytes))?;
+        let zone_bytes = Geometry::choose_zone_bytes(options.max_file_bytes);
+        replace_file(disk, IDENTITY_FILE_NAME, &encode_identity(options, zone_bytes))?;
     } else if !file_names.iter().any(|name| name == IDENTITY_FILE_NAME) {
         return refuse(format!(
             "data directory is neither empty nor a store's (first_file={:?})",
@@ -77,12 +76,14 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
         }));
     }
     if identity.format_version != FORMAT_VERSION {
-        write_identity(disk, options, identity.zone_bytes)?;
+        // A write within one sector is atomic, and needs no free space.
+        file.write_all_at(&encode_identity(options, identity.zone_bytes), 0)?;
+        file.sync_data()?;
     }
     Ok(Geometry::new(identity.zone_bytes, options.max_file_bytes))
 }
 
-fn write_identity(disk: &dyn Disk, options: StorageOptions, zone_bytes: u32) -> io::Result<()> {
+fn encode_identity(options: StorageOptions, zone_bytes: u32) -> Vec<u8> {
     let identity = Identity {
         magic: MAGIC,
         format_version: FORMAT_VERSION,
@@ -90,5 +91,5 @@ fn write_identity(disk: &dyn Disk, options: StorageOptions, zone_bytes: u32) -> 
         store_id: options.store_id.0,
         zone_bytes,
     };
-    replace_file(disk, IDENTITY_FILE_NAME, &encode_with_checksum(&identity))
+    encode_with_checksum(&identity)
 }

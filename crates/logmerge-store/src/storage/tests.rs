@@ -422,6 +422,27 @@ async fn foreign_data_directory_is_refused_unchanged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn store_on_a_full_disk_is_upgraded() {
+    const VERSION_OFFSET: usize = 8;
+    let mut fixture = Fixture::new(8, 32 << 20);
+    fixture.write_blocks([10_000; 10]).await.unwrap();
+    let read_identity = |disk: &SimulatedDisk| {
+        let mut bytes = [0; 25];
+        disk.open_file(IDENTITY_FILE_NAME).unwrap().read_exact_at(&mut bytes, 0).unwrap();
+        bytes
+    };
+    let mut identity = read_identity(&fixture.disk);
+    identity[VERSION_OFFSET] = 2;
+    logmerge_runtime::replace_file(&fixture.disk, IDENTITY_FILE_NAME, &encode_with_checksum(&identity))
+        .unwrap();
+    fixture.disk.set_capacity(Some(fixture.disk.get_allocated_bytes()));
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+    fixture.disk.lose_power();
+    assert_eq!(read_identity(&fixture.disk)[VERSION_OFFSET], FORMAT_VERSION);
+}
+
+#[tokio::test(start_paused = true)]
 async fn record_that_is_torn_after_its_id_is_not_an_empty_block() {
     const ID_END_BYTES: u32 = 11;
     let mut fixture = Fixture::new(9, MIN_FILE_BYTES);

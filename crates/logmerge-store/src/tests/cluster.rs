@@ -69,12 +69,14 @@ impl LeaderState {
     fn handle_request(&mut self, request: ServerRequest) -> Result<ServerResponse, ServerError> {
         let (version, map_epoch) = (self.version, self.map.epoch);
         Ok(match request {
-            ServerRequest::GetClusterMap => ServerResponse::ClusterMap(self.map.clone()),
+            ServerRequest::GetClusterMap => {
+                ServerResponse::ClusterMap { map: self.map.clone(), min_capacity_bytes: None }
+            }
             ServerRequest::RegisterStore { store_id, address, .. } => {
                 self.map.store_addresses.insert(store_id, address);
                 self.map.epoch += 1;
                 self.map.groups[0].epoch = self.map.epoch;
-                ServerResponse::ClusterMap(self.map.clone())
+                ServerResponse::ClusterMap { map: self.map.clone(), min_capacity_bytes: None }
             }
             ServerRequest::ExchangePosition { .. } => {
                 let record = logmerge_rpc::messages::WitnessRecord {
