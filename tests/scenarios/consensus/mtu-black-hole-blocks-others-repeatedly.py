@@ -13,6 +13,7 @@ from fixture.network_cluster import NetworkCluster
 from fixture.processes import run_command, start_process
 
 LEASE_SECONDS, DURATION_SECONDS = 3, 30
+MAX_WAIT_LEASES = float(os.environ.get("SCENARIO_MAX_WAIT_LEASES", "inf"))
 
 
 def write_range(path, offset):
@@ -46,7 +47,7 @@ def run_test(binary, directory, is_control):
         time.sleep(0.05)
     print("expected: the healthy mount waits at most 1.9 leases, once")
     print(f"actual:   waits_in_leases={waits} fence_count={cluster.count_fences('mount-0')}")
-    return len(waits) > 1
+    return len(waits) > 1 or any(wait > MAX_WAIT_LEASES for wait in waits)
 
 
 run_scenario(run_test)
