@@ -4,10 +4,20 @@ A tester (a model) showed it with `known/k9-late-watchdog-false-end-of-file`, wh
 
 It was known as K9. With 90,000 open files and a lease of 3 s, `sendfile` on a stopped mount reported the end of a file that another node had extended.
 
-One thread raised all sizes. Up to 65 now do, and the script passes on 32 cores. **This narrows the defect and does not remove it**: the work still grows with the
-open files, and the margin does not.
+**Cause.** The watchdog's work grew with the open files, and its margin did not.
 
-A bound needs the mount to make sizes unbounded in advance, or the leader to delay the fence by the number of open files. Neither was built, and neither helps if the watchdog does not run.
+**Fix.** A mount keeps the true size or pages of at most one open file for each 400 µs of the lease. It invalidates the least recently used ones in advance, and the watchdog skips
+those (`file_cache/file_limit.rs`). An `open` waits while the limit is exceeded, for at most an eighth of the lease.
 
-A busy host has the same effect. At a load average of 200, `cached_page_among_32768_locked_pages_is_dropped` and `mount_under_a_debugger_is_killed_if_it_has_modified_pages` each failed 1 of 3 runs.
-The watchdog now runs at nice -20 where that is permitted, and each then passed 10 of 10 at a higher load.
+**Cost.** None below 21,875 open files at the default lease. Past it, each `open` causes an invalidation: the script's 90,000 took 50 s instead of 16. An invalidated file is in the state
+that another node's change leaves, and its next access restores it.
+
+**The script.** With up to 65 raising threads on 32 cores, it passed without a fix, and its set-up often timed out. It now confines the watchdog to one core, and creates each file with one call.
+At 465e3c4, 6 of its 12 readers got a false end of file in 2 of 2 runs.
+
+| Earlier or rejected | Outcome |
+|---|---|
+| More threads, and nice -20 where that is permitted | Kept. They only narrowed the defect. At a load average of 200, two tests had failed 1 of 3 runs without that priority |
+| The leader delays the fence by the number of open files | Rejected: it would lengthen the wait for a dead client |
+
+The watchdog must still get CPU time within its margin.

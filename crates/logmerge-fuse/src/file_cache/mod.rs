@@ -16,6 +16,7 @@
 mod abort;
 mod admission;
 mod change;
+mod file_limit;
 mod grace_period;
 mod handle;
 mod invalidation;
