@@ -10,7 +10,8 @@ It was known as K9. With 90,000 open files and a lease of 3 s, `sendfile` on a s
 those (`file_cache/file_limit.rs`). An `open` waits while the limit is exceeded, for at most an eighth of the lease.
 
 **Cost.** None below 21,875 open files at the default lease. Past it, each `open` causes an invalidation: the script's 90,000 took 50 s instead of 16. An invalidated file is in the state
-that another node's change leaves, and its next access restores it.
+that another node's change leaves, and its next access restores it. With 15,000 cached files, a lease of 3 s and a load average of 185, an `open` and `read` past the limit took about 1.2 ms
+instead of 0.15, and reading all files in turn 5 ms each. The script's earlier set-up, which read 90,000 files, did not finish in 200 s.
 
 **The script.** With up to 65 raising threads on 32 cores, it passed without a fix, and its set-up often timed out. It now confines the watchdog to one core, and creates each file with one call.
 At 465e3c4, 6 of its 12 readers got a false end of file in 2 of 2 runs.
