@@ -1,5 +1,10 @@
-# On overlayfs, a link is unusable once another file has its first name
+# On overlayfs, a link was unusable once another file had its first name
 
-Open. It is what remains of [`names/overlay-link-unusable`](names-overlay-link-unusable.md), and `names/overlay-link-unusable-after-name-reuse` shows it.
+It remained of [`names/overlay-link-unusable`](names-overlay-link-unusable.md). A model showed it with `names/overlay-link-unusable-after-name-reuse`.
 
-overlayfs then revalidates two dentries with the same LOOKUP, and confirming the old file would unhash the new one. Only root can read the caller's stack, so other users' mounts fail even without a reuse.
+**Cause.** overlayfs revalidates the removed dentry and the new one with the same LOOKUP, and confirming the old file would unhash the new one.
+
+**Fix.** The removed dentry gets an unlimited TTL, so it sends no LOOKUP (`names/unhashed_dentries.rs`). `fuse_unlink` resets the TTL, and only a revalidation's reply sets it. So a thread of the mount starts one during the removal,
+and the mount answers it when `/proc` shows the dentry as deleted. That needs no kernel stack. [A rename over the link remains open](names-overlay-rename-over-link-estale.md).
+
+**Tests.** That script, and `names/overlay-backup-link-unusable`, which uses the link at once. **Cost.** On a mount that has had an upper layer, removing a name of a file with other links starts a thread, and other path walks wait for it.

@@ -7,6 +7,6 @@ Found by a tester, a model. The test is the scenario `names/overlay-link-unusabl
 **Fixed for `O_TMPFILE`.** Its dentry has the name `/`, whose lookup gave `EINVAL`. No path reaches that dentry, so it now never expires. The scenario is `names/overlay-tmpfile-link-unusable`.
 
 **Fixed for a removed first name.** The kernel ends a dentry's TTL when it unlinks it, and the revalidation is a LOOKUP of the old name. The mount remembers at least the last 100,000 names that it has removed from files with other links,
-and confirms one if the caller's stack shows overlayfs revalidating. [A reused name remains open](names-overlay-link-unusable-after-name-reuse.md).
+and confirms one if the caller's stack shows overlayfs revalidating. [A reused name has its own fix](names-overlay-link-unusable-after-name-reuse.md).
 
 **Cost.** A failed lookup of such a name reads `/proc`.

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use super::KernelDirectories;
 use super::move_retries::wait_until;
 use super::moved_directories::{Location, insert_transient};
-use crate::linux::process::{KernelFunctions, SystemCall};
+use crate::linux::process::KernelFunctions;
 
 /// No event reports that a move was aborted. A rename can wait for 1.1 leases for a dead node.
 const REQUEST_TTL_LEASES: u32 = 3;
@@ -33,9 +33,7 @@ pub struct RequestedMoves(Mutex<HashMap<InodeNumber, RequestedMove>>);
 /// Whether the thread, which is waiting for a GETATTR reply, may be in a path walk. Only root can rule that out. Any other caller
 /// may hold a kernel lock that the move needs, and then delays it until the timeout.
 async fn may_be_walking_path(thread_id: u32) -> bool {
-    // Returns when the thread has left the CPU, and so has a readable stack.
-    let _ = SystemCall::read(thread_id).await;
-    let stack = KernelFunctions::read_request_stack(thread_id);
+    let stack = KernelFunctions::wait_for_request_stack(thread_id).await;
     stack.is_none_or(|stack| stack.contains_any(&[" link_path_walk"]))
 }
 

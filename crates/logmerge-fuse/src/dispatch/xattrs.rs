@@ -6,6 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use logmerge_fs::{AclKind, Bytes, Error, InodeNumber, Result};
 
 use crate::dispatch::Context;
+use crate::names::find_unrepeated_call;
 
 impl Context {
     pub async fn get_xattr(&self, inode: InodeNumber, name: &OsStr) -> Result<Bytes> {
@@ -21,6 +22,11 @@ impl Context {
         let result = self.caller.get_xattr(inode, name).await;
         if is_acl {
             self.directories.wait_for_dentry_exchange(inode).await;
+            if let Err(error) = &result
+                && Box::pin(find_unrepeated_call(self.thread_id(), error)).await.is_some()
+            {
+                return Err(Error::from_errno(libc::ENODATA));
+            }
         }
         result.inspect_err(|error| {
             // `truncate` and `chown` read `security.capability`, and `cap_inode_need_killpriv` ignores an error.

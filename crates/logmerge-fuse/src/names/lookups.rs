@@ -13,6 +13,7 @@ use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
 use crate::directories::moved_directories::{CachedDirectory, Revalidation};
 use crate::file_cache::AttributeUse;
+use crate::linux::convert::GENERATION;
 use crate::linux::process::is_creating_name;
 use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
 
@@ -20,6 +21,8 @@ use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
 pub struct LookupReply {
     pub contents: AttributeReply,
     pub generation: Generation,
+    /// The LOOKUP revalidates a dentry that no path reaches.
+    pub is_unhashed: bool,
     _guard: Option<LookupGuard>,
 }
 
@@ -31,6 +34,10 @@ impl KernelNames {
         name: &OsStr,
     ) -> Result<LookupReply> {
         let (contents, guard) = match self.own_mount.is_own_thread(caller.caller().id) {
+            true if let Some(update) = self.ttl_updates.find_update(caller.caller().id, parent, name) => {
+                let (contents, is_unhashed) = Box::pin(self.answer_ttl_update(caller, update)).await?;
+                return Ok(LookupReply { contents, generation: GENERATION, is_unhashed, _guard: None });
+            }
             true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
             false if name == "." => (Box::pin(self.lookup_file_handle(caller, parent)).await?, None),
             false => {
@@ -48,7 +55,7 @@ impl KernelNames {
             }
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
-        Ok(LookupReply { contents, generation, _guard: guard })
+        Ok(LookupReply { contents, generation, is_unhashed: false, _guard: guard })
     }
 
     /// For `open_by_handle_at`, if the kernel has evicted `inode`. It reports `ENOENT` as `ESTALE`. A directory is first looked up
@@ -106,8 +113,9 @@ impl KernelNames {
     ) -> bool {
         let (thread_id, item) = (caller.caller().id, CheckedItem::Entry(target.0, target.1));
         let found = result.as_ref().ok().map(|entry| entry.attributes);
-        let source =
-            found.and_then(|found| self.thread_replies.record_lookup(thread_id, target, found.inode));
+        let source = found.and_then(|found| {
+            self.thread_replies.record_lookup(thread_id, target, found.inode, found.file_type)
+        });
         self.thread_replies.record_attributes(caller.caller(), item, found.filter(|_| source.is_none()));
         let Some((found, (parent, name))) = found.zip(source) else { return true };
         let is_retrying = self.directories.retries.is_retrying(thread_id);

@@ -1,6 +1,7 @@
 //! The requests that look up, list, create, open or remove names.
 
 mod creation;
+mod deleted_targets;
 mod listings;
 mod lookups;
 mod moved_names;
@@ -11,11 +12,13 @@ mod removed_links;
 mod resolved_names;
 mod retained_inodes;
 mod thread_replies;
+mod unhashed_dentries;
 
 use std::sync::Arc;
 
 use logmerge_fs::{CheckedItem, FileSystem, InodeNumber, Result};
 
+pub use self::deleted_targets::find_unrepeated_call;
 use self::listings::ListingPolicy;
 pub use self::lookups::LookupReply;
 pub use self::opens::CreationReply;
@@ -24,6 +27,7 @@ use self::removed_links::RemovedLinks;
 use self::resolved_names::ResolvedNames;
 use self::retained_inodes::RetainedInodes;
 use self::thread_replies::ThreadReplies;
+use self::unhashed_dentries::TtlUpdates;
 use crate::attributes::{AttributeReply, KernelAttributes};
 use crate::directories::KernelDirectories;
 use crate::files::OpenFiles;
@@ -41,6 +45,7 @@ pub struct KernelNames {
     removed_links: RemovedLinks,
     resolved_names: ResolvedNames,
     retained_inodes: RetainedInodes,
+    ttl_updates: TtlUpdates,
     pub pending_creations: PendingCreations,
     pub thread_replies: ThreadReplies,
 }
@@ -65,6 +70,7 @@ impl KernelNames {
             removed_links: RemovedLinks::default(),
             resolved_names,
             retained_inodes,
+            ttl_updates: TtlUpdates::default(),
             pending_creations,
             thread_replies,
         }
@@ -79,10 +85,18 @@ impl KernelNames {
     ) -> Result<AttributeReply> {
         self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await?;
         self.directories.wait_for_moved_children(caller.caller().id, inode).await;
-        self.thread_replies.record_getattr(caller.caller().id);
-        let reply = self.attributes.get_attributes(caller, inode).await.or_else(|error| {
+        self.wait_for_ttl_updates(caller).await;
+        let found_type = self.thread_replies.record_getattr(caller.caller().id, inode);
+        let result = self.attributes.get_attributes(caller, inode).await.or_else(|error| {
             self.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)
-        })?;
+        });
+        if let Err(error) = &result
+            && let Some(reply) =
+                Box::pin(self.build_discarded_reply(caller.caller().id, inode, found_type, error)).await
+        {
+            return Ok(reply);
+        }
+        let reply = result?;
         self.thread_replies.record_attributes(
             caller.caller(),
             CheckedItem::Inode(inode),

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 
-use logmerge_fs::{Error, FileSystem, InodeNumber};
+use logmerge_fs::{Error, FileSystem, FileType, InodeNumber};
 use logmerge_runtime::HashSet;
 
 use super::KernelNames;
@@ -23,7 +23,7 @@ impl KernelNames {
         let reply = self.attributes.read_attributes(caller, directory, AttributeUse::Lookup).await.ok()?;
         self.directories.locations.add_reference(directory);
         self.resolved_names.record_old_name(caller.caller().id, name, ResolvedName::Directory(directory));
-        self.thread_replies.record_lookup(caller.caller().id, name, directory);
+        self.thread_replies.record_lookup(caller.caller().id, name, directory, FileType::Directory);
         Some(reply)
     }
 

@@ -51,7 +51,7 @@ impl KernelNames {
             .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
             .await;
         self.directories.yield_to_dentry_moves(caller.caller().id, [parent; 2]);
-        self.removed_links.record_removal(parent, name, &unlinked.attributes);
+        self.retain_removed_link(caller, (parent, name), resolved, unlinked.attributes).await;
         Ok(self.prepare_removal_reply(caller, resolved, Some(unlinked.attributes)).await)
     }
 
@@ -128,7 +128,7 @@ impl KernelNames {
             .locations
             .record_rename([(source.get_directory(), to.clone()), (exchanged.get_directory(), from)]);
         if let Some(unlinked) = replaced {
-            self.removed_links.record_removal(to.0, &to.1, &unlinked.attributes);
+            self.retain_removed_link(caller, (to.0, &to.1), removed, unlinked.attributes).await;
             self.retained_inodes.retain_removed_file(copy_pin, &unlinked.attributes);
             self.retained_inodes
                 .retain_if_directory(caller, unlinked, removed.get_directory(), fence_count)

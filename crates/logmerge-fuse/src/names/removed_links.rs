@@ -1,6 +1,7 @@
 //! The names that this mount has removed from files that have other links.
 //!
 //! overlayfs keeps revalidating the first upper dentry of a file, even without its name, and fails calls on every link if that fails.
+//! Usually `unhashed_dentries` prevents that request, but the kernel forces it for the target of a rename or a creation.
 
 use std::ffi::OsStr;
 use std::hash::BuildHasher;
@@ -8,6 +9,7 @@ use std::hash::BuildHasher;
 use logmerge_fs::{Attributes, FileSystem, FileType, InodeNumber};
 
 use super::KernelNames;
+use super::resolved_names::ResolvedName;
 use crate::attributes::AttributeReply;
 use crate::file_cache::AttributeUse;
 use crate::linux::process::KernelFunctions;
@@ -27,15 +29,9 @@ pub fn is_whiteout(attributes: &Attributes) -> bool {
 }
 
 impl RemovedLinks {
-    /// `attributes` are those after the removal.
-    pub fn record_removal(&self, parent: InodeNumber, name: &OsStr, attributes: &Attributes) {
-        if attributes.link_count > 0
-            && attributes.file_type != FileType::Directory
-            && !is_whiteout(attributes)
-        {
-            let key = self.hasher.hash_one((parent, name));
-            *self.inodes.lock_shard(key).get_or_insert_with(key, || attributes.inode) = attributes.inode;
-        }
+    fn record_removal(&self, parent: InodeNumber, name: &OsStr, inode: InodeNumber) {
+        let key = self.hasher.hash_one((parent, name));
+        *self.inodes.lock_shard(key).get_or_insert_with(key, || inode) = inode;
     }
 
     pub fn get_inode(&self, parent: InodeNumber, name: &OsStr) -> Option<InodeNumber> {
@@ -45,6 +41,28 @@ impl RemovedLinks {
 }
 
 impl KernelNames {
+    /// Call it before answering the removal of `name`, under which the kernel has `resolved`. `attributes` are those after the removal.
+    pub(super) async fn retain_removed_link(
+        &self,
+        caller: &FileSystem,
+        (parent, name): (InodeNumber, &OsStr),
+        resolved: ResolvedName,
+        attributes: Attributes,
+    ) {
+        if attributes.link_count == 0
+            || attributes.file_type == FileType::Directory
+            || is_whiteout(&attributes)
+        {
+            return;
+        }
+        self.removed_links.record_removal(parent, name, attributes.inode);
+        if self.attributes.has_upper_layer()
+            && matches!(resolved, ResolvedName::File(inode) if inode == attributes.inode)
+        {
+            Box::pin(self.start_ttl_update(caller, (parent, name), attributes)).await;
+        }
+    }
+
     /// Returns a LOOKUP reply with `inode` if overlayfs is revalidating a dentry. Such a reply creates none.
     pub(super) async fn confirm_removed_link(
         &self,

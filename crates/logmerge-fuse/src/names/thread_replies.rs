@@ -4,7 +4,7 @@
 use std::ffi::{OsStr, OsString};
 use std::hash::BuildHasher;
 
-use logmerge_fs::{Attributes, Caller, CheckedItem, InodeNumber};
+use logmerge_fs::{Attributes, Caller, CheckedItem, FileType, InodeNumber};
 
 use crate::sharded::{RecentMap, Sharded};
 
@@ -12,8 +12,8 @@ use crate::sharded::{RecentMap, Sharded};
 const SHARD_REPLY_COUNT: usize = 112;
 const SHARD_THREAD_COUNT: usize = 896;
 
-/// A parent, a name in it, and the inode that had that name.
-type FoundEntry = (InodeNumber, OsString, InodeNumber);
+/// A parent, a name in it, and the inode that had that name, with its type.
+type FoundEntry = (InodeNumber, OsString, InodeNumber, FileType);
 
 #[derive(Default)]
 pub struct ThreadReplies {
@@ -38,8 +38,11 @@ impl ThreadReplies {
         *self.attributes.lock_shard(key).get(&key)?
     }
 
-    pub fn record_getattr(&self, thread_id: u32) {
-        *self.first_entries.lock_shard(thread_id).get_or_insert_with(thread_id, || None) = None;
+    /// Returns the type of `inode` if the thread's last LOOKUP has found it.
+    pub fn record_getattr(&self, thread_id: u32, inode: InodeNumber) -> Option<FileType> {
+        let (.., found, file_type) =
+            self.first_entries.lock_shard(thread_id).get_or_insert_with(thread_id, || None).take()?;
+        (found == inode).then_some(file_type)
     }
 
     /// Includes every thread that is in a path walk.
@@ -55,15 +58,16 @@ impl ThreadReplies {
         thread_id: u32,
         (parent, name): (InodeNumber, &OsStr),
         inode: InodeNumber,
+        file_type: FileType,
     ) -> Option<(InodeNumber, OsString)> {
         match self.first_entries.lock_shard(thread_id).get_or_insert_with(thread_id, || None) {
-            Some((first_parent, first_name, first_inode))
+            Some((first_parent, first_name, first_inode, _))
                 if (*first_parent, &**first_name) != (parent, name) =>
             {
                 (*first_inode == inode).then(|| (*first_parent, first_name.clone()))
             }
             entry => {
-                *entry = Some((parent, name.to_owned(), inode));
+                *entry = Some((parent, name.to_owned(), inode, file_type));
                 None
             }
         }

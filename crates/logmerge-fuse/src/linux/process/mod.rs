@@ -72,6 +72,12 @@ impl KernelFunctions {
         stacks.find(|stack| stack.contains_any(&["fuse_"]))
     }
 
+    /// The same, once the thread has left its CPU.
+    pub async fn wait_for_request_stack(thread_id: u32) -> Option<Self> {
+        let _ = SystemCall::read(thread_id).await;
+        Self::read_request_stack(thread_id)
+    }
+
     /// The stack of the sender of a LOOKUP, once it has left its CPU. Only root can read it.
     pub async fn read_lookup_stack(thread_id: u32) -> Option<Self> {
         rustix::process::geteuid().is_root().then_some(())?;
@@ -112,9 +118,9 @@ pub fn is_running_program(thread_id: u32, program: &str) -> bool {
 
 /// Whether the thread, which is waiting for a reply, is known to be copying a file to the upper layer of overlayfs.
 pub async fn is_copying_up(thread_id: u32) -> bool {
-    // Returns when the thread has left the CPU, and so has a readable stack.
-    let _ = SystemCall::read(thread_id).await;
-    KernelFunctions::read_request_stack(thread_id).is_some_and(|stack| stack.contains_any(&[" ovl_copy_up"]))
+    KernelFunctions::wait_for_request_stack(thread_id)
+        .await
+        .is_some_and(|stack| stack.contains_any(&[" ovl_copy_up"]))
 }
 
 /// Whether the thread, which is waiting for a LOOKUP reply, is known to be about to create that name: in `mkdir`, `mknod`, `symlink` or `link`.
