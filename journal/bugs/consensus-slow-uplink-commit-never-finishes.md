@@ -1,6 +1,6 @@
 # On a slow uplink, a large commit record was sent again forever
 
-Script: `consensus/slow-uplink-commit-never-finishes`. Found by a tester (a model).
+A tester (a model) found it, with a script that needs the kernel's `tbf` queue. That script failed 2 of 2 runs before the fix, and passed 2 of 2 after it.
 
 **How it showed.** At 1 Mbit/s, `fsync` after the removal of a file of 70,000 chunks did not return in 90 s. The mount sent 10.9 MB for a record of 1.4 MB.
 
@@ -11,6 +11,5 @@ Script: `consensus/slow-uplink-commit-never-finishes`. Found by a tester (a mode
 **Rejected.** Measuring progress at the sender: a socket buffer can take a whole record.
 
 **Limits.** The client's own lease still expires during the transfer, so it serves no cached data meanwhile. The deadline of a revocation still applies. A relay renews no lease, so a transfer through one may last 18 leases.
-The script does not use a relay.
 
-**Cost.** One more message type.
+**Test.** `commit_record_that_takes_over_a_lease_to_send_is_sent_once`, with and without a relay. **Cost.** One more message type.

@@ -8,3 +8,5 @@ In `storage/added-small-stores-cause-early-enospc`, a cluster grows from three t
 **Fix.** The cluster map comes with the smallest store's capacity, and a writer applies the current limit to each block.
 
 **Cost.** One pass over the configured stores for each block after a segment's first 512 KiB.
+
+**A test relied on the bug.** `group_that_overflows_a_small_store_moves_and_writes_continue` could no longer overflow its added store. It now sets `dirty_limit` to 1 GiB, which keeps its file in one segment as before.

@@ -93,3 +93,27 @@ async fn client_whose_writes_are_queued_for_over_30_leases_is_not_fenced() {
     timeout(60 * LEASE, join_all(["first", "second"].map(commit_file))).await.unwrap();
     assert_eq!(cluster.sum_counters()["client_fences"], 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn commit_record_that_takes_over_a_lease_to_send_is_sent_once() {
+    for direct_session_limit in [0, Settings::default().direct_session_limit] {
+        let settings = Settings { direct_session_limit, ..Settings::default() };
+        let cluster = TestCluster::start(settings).await;
+        let client = connect_client(&cluster, "client").await;
+        let file = client.create_path("file").await.unwrap();
+        for chunk_index in 0..20_000 {
+            file.write_at(chunk_index << 17, &[1; 4200]).await.unwrap();
+        }
+        drop(file);
+        client.commit().await.unwrap();
+        sleep(2 * LEASE).await;
+        client.remove_file("file").await.unwrap();
+        // The record lists each freed block.
+        cluster.network().set_bandwidth("client", 30_000);
+        let start_time = tokio::time::Instant::now();
+        sleep(LEASE / 10).await;
+        timeout(10 * LEASE, client.commit()).await.unwrap().unwrap();
+        assert!(start_time.elapsed() > LEASE, "elapsed={:?}", start_time.elapsed());
+        assert_eq!(cluster.sum_counters()["client_fences"], 0);
+    }
+}

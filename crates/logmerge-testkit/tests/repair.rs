@@ -268,6 +268,8 @@ async fn idle_client_finds_its_data_when_the_removed_stores_have_restarted() {
 #[tokio::test(start_paused = true)]
 async fn group_that_overflows_a_small_store_moves_and_writes_continue() {
     let options = ClusterOptions {
+        // A segment may then hold the whole file, however small a store is.
+        settings: Settings { dirty_limit: ByteSize::gib(1), ..Settings::default() },
         spare_store_count: 1,
         store_capacity: ByteSize::mib(128),
         ..ClusterOptions::default()

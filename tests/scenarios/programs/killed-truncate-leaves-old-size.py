@@ -21,6 +21,7 @@ MAX_FAILURE_COUNT = 5
 
 def run_job(path: Path) -> None:
     """Read the file through a mapping and resize it, until a signal ends the process."""
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGUSR1])
     descriptor = os.open(path, os.O_RDWR)
     while True:
         with mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
@@ -31,6 +32,8 @@ def run_job(path: Path) -> None:
 def main(binary, work_directory, is_control):
     mounts = start_small_cluster(binary, work_directory, 2).mounts
     signal.signal(signal.SIGUSR1, lambda *_: os._exit(0))
+    # Python discards a handled signal that reaches a child before fork returns.
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
     deadline, round_count, failures = time.monotonic() + RUN_SECONDS, 0, []
     while time.monotonic() < deadline and len(failures) < MAX_FAILURE_COUNT:
         round_count += 1
