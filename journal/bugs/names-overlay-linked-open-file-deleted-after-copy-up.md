@@ -4,7 +4,9 @@ Script: `names/overlay-linked-open-file-deleted-after-copy-up`. Found by a teste
 
 **Cause.** [The fix for one link](names-overlay-open-file-deleted-after-copy-up.md) recognized a copy by its `origin` xattr, which `ovl_do_copy_up` omits when it breaks a link. Its table also ignored every copy after the 65,536th.
 
-**Fix.** Copies are no longer recognized. `ovl_make_workdir` sets an overlay xattr before it accepts an upper layer. From then on the mount pins every file that it removes, until the kernel forgets it.
-Recognizing a copy by the caller's stack was rejected, since only root can read that.
+**Fix.** `ovl_make_workdir` sets an overlay xattr before it accepts an upper layer. From then on the mount records each file that gets both ids while it has no name, or during a copy-up by the caller's stack.
+Other users' mounts cannot read that, and record every change of both ids. After 1,048,576 cached copies, every file counts as one.
 
-**Test.** The script. **Cost.** Once a mount has had an upper layer, each removal of a file takes a second operation, which deletes the orphan.
+**Failed attempt.** Pinning every removed file of such a mount [kept their space](names-removed-file-keeps-space-with-overlay.md).
+
+**Test.** The script. **Cost.** The removal of a copy takes a second operation, which deletes the orphan.

@@ -1,5 +1,7 @@
 //! SETATTR and LINK, whose attributes the kernel assigns whenever the caller next runs.
 
+use std::ffi::OsStr;
+
 use fuser::{FileHandle, RequestId};
 use logmerge_fs::{AclKind, AttributeChanges, Attributes, Error, FileSystem, FileType, InodeNumber, Result};
 use rustix::thread::CapabilitySet;
@@ -8,7 +10,9 @@ use super::KernelAttributes;
 use crate::files::Assignment;
 use crate::linux::convert::GENERATION;
 use crate::linux::encoded_reply::EncodedReply;
-use crate::linux::process::{ThreadStatus, has_own_user_ids, is_copying_up, read_call_registers};
+use crate::linux::process::{
+    ThreadStatus, has_own_user_ids, is_copying_up, read_call_registers, read_credentials,
+};
 
 /// The attributes to reply with, unless the request has been answered, and a guard to drop afterward.
 pub type AssignmentReply = Option<(Attributes, Assignment)>;
@@ -22,28 +26,42 @@ const CHOWN_CALL_NUMBERS: &[libc::c_long] = &[
     libc::SYS_lchown,
 ];
 
+/// Returns `None` if the thread's system call is unknown.
+async fn is_calling_chown(thread_id: u32) -> Option<bool> {
+    let registers = read_call_registers(thread_id).await?;
+    Some(CHOWN_CALL_NUMBERS.contains(&registers.split_whitespace().next()?.parse().ok()?))
+}
+
+/// A `chown` that would clear a set-id bit needs the right to change the mode. The kernel omits that check for FUSE.
+async fn check_chown_mode_change(caller: &FileSystem, inode: InodeNumber) -> Result<()> {
+    let (status, credentials) = (ThreadStatus::read(caller.caller().id), read_credentials(caller.caller()));
+    // overlayfs has checked the thread's own credentials.
+    if caller.caller().uid == 0
+        || credentials.overridden_uid.is_some()
+        || status.has_capability(CapabilitySet::FOWNER)
+    {
+        return Ok(());
+    }
+    let Attributes { permissions, uid, gid, file_type, .. } = caller.get_attributes(inode).await?;
+    let may_keep_setgid = permissions & libc::S_IXGRP == 0
+        && (credentials.gids.contains(&gid) || status.has_capability(CapabilitySet::FSETID));
+    let cleared_bits = libc::S_ISUID | if may_keep_setgid { 0 } else { libc::S_ISGID };
+    match file_type != FileType::Directory && permissions & cleared_bits != 0 && uid != caller.caller().uid {
+        true => Err(Error::from_errno(libc::EPERM)),
+        false => Ok(()),
+    }
+}
+
 /// The kernel sends an empty SETATTR for `chown(-1, -1)`, and before a change of contents that removes set-id bits or only
 /// file capabilities. Only the latter keeps the bits, for a caller with `CAP_FSETID`. An unknown system call clears them.
 async fn must_empty_request_clear_setid(caller: &FileSystem, inode: InodeNumber) -> Result<bool> {
     let thread_id = caller.caller().id;
-    let is_chown = read_call_registers(thread_id).await.and_then(|registers| {
-        Some(CHOWN_CALL_NUMBERS.contains(&registers.split_whitespace().next()?.parse().ok()?))
-    });
-    let status = ThreadStatus::read(thread_id);
-    if is_chown == Some(false) {
-        return Ok(!status.has_capability(CapabilitySet::FSETID) || !has_own_user_ids(thread_id));
+    match is_calling_chown(thread_id).await {
+        Some(false) => Ok(!ThreadStatus::read(thread_id).has_capability(CapabilitySet::FSETID)
+            || !has_own_user_ids(thread_id)),
+        Some(true) => check_chown_mode_change(caller, inode).await.map(|()| true),
+        None => Ok(true),
     }
-    if is_chown == Some(true) && caller.caller().uid != 0 && !status.has_capability(CapabilitySet::FOWNER) {
-        let Attributes { permissions, uid, file_type, .. } = caller.get_attributes(inode).await?;
-        let changes_mode = file_type != FileType::Directory
-            && [libc::S_ISUID, libc::S_ISGID | libc::S_IXGRP]
-                .into_iter()
-                .any(|bits| permissions & bits == bits);
-        if changes_mode && uid != caller.caller().uid {
-            return Err(Error::from_errno(libc::EPERM));
-        }
-    }
-    Ok(true)
 }
 
 /// overlayfs sets the xattrs of a copy before its size and owner. The copy is an `O_TMPFILE` file from Linux 6.1 on. A false
@@ -68,6 +86,15 @@ impl KernelAttributes {
             self.update_owner(caller, inode).await;
         }
         Ok(())
+    }
+
+    /// Runs a REMOVEXATTR. A `chown` removes the file's capabilities before its SETATTR.
+    pub async fn remove_xattr(&self, caller: &FileSystem, inode: InodeNumber, name: &OsStr) -> Result<()> {
+        if name == "security.capability" && Box::pin(is_calling_chown(caller.caller().id)).await == Some(true)
+        {
+            Box::pin(check_chown_mode_change(caller, inode)).await?;
+        }
+        caller.remove_xattr(inode, name).await
     }
 
     /// Runs a SETATTR: `chmod`, `chown`, `utimensat` or a truncation.
@@ -98,6 +125,12 @@ impl KernelAttributes {
                 && (changes.size_bytes.is_some() || changes.uid.is_some())
             {
                 changes.keep_capabilities = Box::pin(may_be_overlay_copy(caller, inode)).await?;
+                // Every copy-up sets both ids. Other users' mounts cannot read the stack.
+                if changes.uid.and(changes.gid).is_some()
+                    && (changes.keep_capabilities || !rustix::process::geteuid().is_root())
+                {
+                    self.overlay_copies.record_copy(inode);
+                }
             }
             if changes == AttributeChanges::default() {
                 changes.clear_setid = Box::pin(must_empty_request_clear_setid(caller, inode)).await?;

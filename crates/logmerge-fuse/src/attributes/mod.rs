@@ -4,6 +4,7 @@ mod caller_refresh;
 mod changes;
 mod directory_times;
 mod link_counts;
+mod overlay_copies;
 mod permission_refresh;
 
 use std::os::fd::AsFd;
@@ -17,6 +18,7 @@ pub use self::changes::AssignmentReply;
 use self::directory_times::DirectoryTimePolicy;
 use self::link_counts::PendingRemovals;
 pub use self::link_counts::RemovalGuard;
+use self::overlay_copies::OverlayCopies;
 use self::permission_refresh::KernelPermissions;
 use crate::file_cache::{AttributeUse, RequestGuard};
 use crate::files::OpenFiles;
@@ -47,11 +49,13 @@ pub struct KernelAttributes {
     permissions: KernelPermissions,
     pending_removals: Arc<PendingRemovals>,
     has_upper_layer: AtomicBool,
+    pub overlay_copies: OverlayCopies,
 }
 
 impl KernelAttributes {
     pub fn new(files: Arc<OpenFiles>, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
-        let (directory_time_policy, permissions, pending_removals, has_upper_layer) = Default::default();
+        let (directory_time_policy, permissions, pending_removals, has_upper_layer, overlay_copies) =
+            Default::default();
         Self {
             files,
             own_mount,
@@ -60,6 +64,7 @@ impl KernelAttributes {
             permissions,
             pending_removals,
             has_upper_layer,
+            overlay_copies,
         }
     }
 

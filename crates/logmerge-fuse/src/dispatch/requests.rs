@@ -611,7 +611,7 @@ impl Filesystem for Adapter {
         let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
-            context.caller.remove_xattr(inode, &name).await
+            context.attributes.remove_xattr(&context.caller, inode, &name).await
         });
     }
 

@@ -111,6 +111,7 @@ impl KernelNames {
             return self.own_mount.cache_alias_directory();
         }
         self.pending_creations.finish_creation(inode);
+        self.attributes.overlay_copies.forget_inode(inode);
         self.retained_inodes.forget_inode(inode, lookup_count);
         self.directories.locations.forget_inode(inode, lookup_count);
     }

@@ -150,7 +150,8 @@ impl KernelNames {
     /// Called before the removal of a name under which the kernel has `resolved`.
     async fn pin_overlay_file(&self, caller: &FileSystem, resolved: ResolvedName) -> Option<InodePin> {
         let ResolvedName::File(inode) = resolved else { return None };
-        self.attributes.has_upper_layer().then_some(())?;
+        (self.attributes.has_upper_layer() && self.attributes.overlay_copies.may_contain(inode))
+            .then_some(())?;
         Box::pin(caller.pin_inode(inode)).await.ok()
     }
 

@@ -3,8 +3,8 @@
 //! - A FIFO is pinned from its lookup until the kernel forgets it.
 //! - A directory that this mount removes may be a working directory. If the removal deletes it, its attributes are final
 //!   and are kept here. Otherwise they can still change, so it is pinned.
-//! - overlayfs opens a file that it has copied up only at an earlier descriptor's next use. So on a mount with an upper layer,
-//!   each file that the mount removes is pinned until the kernel forgets it.
+//! - overlayfs opens a file that it has copied up only at an earlier descriptor's next use. If this mount removes the copy, it
+//!   is pinned until the kernel forgets it.
 
 use std::sync::Arc;
 
