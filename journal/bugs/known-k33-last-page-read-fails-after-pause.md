@@ -15,3 +15,6 @@ The `ETIMEDOUT` of the same report came from a wait cycle with a write, which is
 | Send no size while a READ of its page is pending | That READ is what needs the size |
 
 `pages/growing_files_after_pauses` runs the same workload, and checks that no reader gets zeros or stays blocked.
+
+**Without a pause.** The script's control failed too, at its lease of 1 s and a load average of 300: a release gave up on a restoring thread after an eighth of the lease. It now waits up to a whole lease for a thread
+that has been given a size. The caller of a SETATTR still has only that eighth.

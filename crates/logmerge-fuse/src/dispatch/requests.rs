@@ -604,8 +604,8 @@ impl Filesystem for Adapter {
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if name == crate::file_cache::LOCK_XATTR_NAME {
-            self.state.files.caches.handle_lock_request(self.to_inode(inode));
-            return reply.error(Errno::EOPNOTSUPP);
+            let send_reply = || reply.error(Errno::EOPNOTSUPP);
+            return self.state.files.caches.handle_lock_request(self.to_inode(inode), send_reply);
         }
         let name = name.to_owned();
         let (inode, lock_holder) = self.record_inode_lock(inode);

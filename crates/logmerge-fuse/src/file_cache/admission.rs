@@ -180,7 +180,8 @@ impl CachedFile {
             tokio::task::yield_now().await;
             probe.wait_while(POLL_INTERVAL, is_unapplied).await;
             let is_late = reply.time.elapsed() >= self.kernel().get_caller_timeout()
-                && identify_sleep(reply.thread_id).is_some();
+                && (identify_sleep(reply.thread_id).is_some()
+                    || ProgressProbe::new(reply.thread_id).is_runnable());
             self.update_state(|state| {
                 if is_late && state.size.unapplied_reply() == Some(reply) {
                     state.record_late_threads();

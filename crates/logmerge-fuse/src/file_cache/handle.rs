@@ -14,7 +14,7 @@ use super::size::is_near_unbounded_size;
 use super::state::{Access, FileState, HandleKind};
 use super::table::CachedFile;
 use crate::linux::notifications::{POLL_INTERVAL, invalidate_attributes};
-use crate::linux::process::ProgressProbe;
+use crate::linux::process::{ProgressProbe, SystemCall, ThreadStatistics};
 use crate::watchdog::WatchedFile;
 
 /// How long a READ waits for a restoration that the READ itself may be preventing.
@@ -278,7 +278,7 @@ impl CacheHandle {
             let probe = ProgressProbe::for_resize(thread_id).wait_while(POLL_INTERVAL, || true);
             tokio::select! {
                 biased;
-                has_left = Box::pin(self.file.wait_for_callers(has_left)) => if !has_left {
+                has_left = Box::pin(self.file.wait_for_callers(has_left)) => if !has_left && !ProgressProbe::new(thread_id).is_runnable() {
                     let message = format!("thread {thread_id} is applying an outdated size (inode={})", self.file.inode);
                     return Err(Error::new(libc::EIO, message));
                 },
@@ -330,10 +330,19 @@ impl CacheHandle {
 }
 
 impl CachedFile {
+    /// Whether `thread_id` may be in a `fallocate` that waits for the pages of a READ.
+    async fn may_zero_pages(&self, thread_id: u32) -> bool {
+        let is_possible = |state: &FileState| state.has_reachable_pages && state.handles().writable > 0;
+        is_possible(&self.lock_state())
+            && (matches!(SystemCall::read(thread_id).await, Ok(SystemCall::ZeroRange) | Err(_))
+                || ThreadStatistics::read(thread_id).has_flag(libc::PF_IO_WORKER))
+    }
+
     /// Called for a GETXATTR of the file's capabilities, which is the only request of a write through the page cache before it
     /// locks and zeros pages. From then on the kernel accepts no smaller size, so a release waits for the whole system call.
+    /// The same applies to `FALLOC_FL_ZERO_RANGE`.
     pub async fn prepare_buffered_write(&self, thread_id: u32) -> Result<()> {
-        if self.lock_state().handles().buffered_writers > 0 {
+        if self.lock_state().handles().buffered_writers > 0 || self.may_zero_pages(thread_id).await {
             let _request =
                 self.admit_with_true_size(thread_id, Some(&Access::Lock(LockMode::Exclusive))).await?;
             let _ = timeout(

@@ -59,7 +59,11 @@ impl Invalidation {
         }
         self.0.wait_for_users().await;
         let file = self.0.clone();
-        file.update_state(|state| state.size.set_value(KernelSize::Unbounded));
+        file.update_state(|state| {
+            // Until now, a restoration that has outlasted a release could give its threads the old size.
+            state.zeroing.mark_late(None);
+            state.size.set_value(KernelSize::Unbounded)
+        });
         // `FIONREAD` returns only the low 32 bits.
         let size_bytes = UNBOUNDED_BYTES + u64::from(old_size.get_max_bytes() as u32);
         run_until_blocked(move || raise_size(file.kernel().device(), file.inode, size_bytes)).await;
@@ -137,6 +141,9 @@ impl CachedFile {
                 self.list_padding_readers().await;
                 _permit = permits.acquire().await;
             }
+            if self.lock_state().size.value() != KernelSize::Unbounded {
+                self.block_appends().await;
+            }
             invalidation.make_size_unbounded().await;
             if self.lock_state().has_ambiguous_direct_writes() {
                 let kernel = self.kernel();
@@ -157,6 +164,7 @@ impl CachedFile {
 
     async fn stop_requests_and_drop_pages(&self, retained: Option<LockMode>) -> Invalidation {
         let is_idle = |state: &FileState| state.is_quiescent() && !state.has_locked_requests();
+        let restoration_deadline = Instant::now() + self.kernel().lease;
         loop {
             // Only a stop of this process delays such a reply. A change that waits for credit does no harm after the release.
             self.wait_until(|state| !state.has_unsent_assignment()).await;
@@ -177,6 +185,14 @@ impl CachedFile {
             };
             let (invalidation, has_timed_out) = match idle_invalidation {
                 Some(invalidation) => (invalidation, false),
+                // A READ would fail if such a thread outlasted the release.
+                None if self.lock_state().zeroing.has_restoring_threads()
+                    && Instant::now() < restoration_deadline
+                    && !self.kernel().watchdog.memory.has_expired() =>
+                {
+                    self.kernel().file_system.report_invalidation_progress();
+                    continue;
+                }
                 None => {
                     tracing::warn!(inode = %self.inode, "a request or its caller has delayed the release of a file");
                     (self.start_invalidation(WHOLE_FILE, |state| !state.has_unsent_assignment()).await, true)

@@ -22,6 +22,11 @@ impl ZeroingThreads {
         self.restoring.push((thread_id, size_bytes));
     }
 
+    /// Omits the late ones.
+    pub fn has_restoring_threads(&self) -> bool {
+        !self.restoring.is_empty()
+    }
+
     pub fn mark_late(&mut self, caller: Option<Entry>) {
         self.late_restoring.append(&mut self.restoring);
         self.late_caller = self.late_caller.or(caller);

@@ -125,8 +125,8 @@ impl OpenFiles {
         !result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL))
     }
 
-    /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so. That is the
-    /// case without `FUSE_HANDLE_KILLPRIV_V2`, and on overlayfs, whose requests reflect the capabilities of its mounter.
+    /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so. Only
+    /// a direct WRITE can, and on overlayfs it reflects the capabilities of the mounter.
     async fn must_clear_setid(&self, file_system: &FileSystem, inode: InodeNumber) -> Result<bool> {
         let thread_id = file_system.caller().id;
         // A capability held in another user namespace does not count.

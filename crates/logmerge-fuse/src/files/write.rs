@@ -43,9 +43,9 @@ impl WriteRequest {
 }
 
 impl OpenFiles {
-    /// Called for a GETXATTR of the capabilities of `inode`, with which a write through the page cache starts.
+    /// Called for a GETXATTR of the capabilities of `inode`, with which a write through the page cache or a `fallocate` starts.
     pub async fn prepare_buffered_write(&self, inode: InodeNumber, thread_id: u32) -> Result<()> {
-        match (!self.has_direct_io_mmap()).then(|| self.caches.find_open_file(inode)).flatten() {
+        match self.caches.find_open_file(inode) {
             Some(file) => Box::pin(file.prepare_buffered_write(thread_id)).await,
             None => Ok(()),
         }
@@ -154,8 +154,8 @@ impl OpenFiles {
         }
         commit_request_changes(file_system).await?;
         drop(commit);
-        change.finish_write(bytes, true_offset, request.has_flag(libc::O_APPEND)).await;
-        Ok(change)
+        change.finish_write(bytes.clone(), true_offset, request.has_flag(libc::O_APPEND)).await;
+        change.bound_size(bytes).await
     }
 
     /// Returns the position of a WRITE that may be an append. `is_outdated` is set if its offset is known not to be the true size.

@@ -25,13 +25,10 @@ pub fn negotiate_features(options: &MountOptions, config: &mut KernelConfig) -> 
             | InitFlags::FUSE_CACHE_SYMLINKS;
     features.set(InitFlags::FUSE_POSIX_LOCKS, !options.local_posix_locks);
     features.set(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP | InitFlags::FUSE_HAS_SYNCFS, !options.legacy_kernel);
-    let has_direct_io_mmap =
-        (features & config.capabilities()).contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP);
     // A cached `read` then needs valid attributes, so it stops at the end of the lease even if no process runs (I10).
     features.insert(InitFlags::FUSE_AUTO_INVAL_DATA);
-    // With version 2, the kernel omits the GETXATTR before most writes through the page cache (`prepare_buffered_write`).
-    features.set(InitFlags::FUSE_HANDLE_KILLPRIV_V2, has_direct_io_mmap);
-    features.set(InitFlags::FUSE_HANDLE_KILLPRIV, !has_direct_io_mmap);
+    // With version 2, the kernel omits the GETXATTR before most allocations and writes through the page cache (`prepare_buffered_write`).
+    features.insert(InitFlags::FUSE_HANDLE_KILLPRIV);
     // The parts of one append must arrive in order.
     config.remove_capabilities(InitFlags::FUSE_ASYNC_DIO);
 

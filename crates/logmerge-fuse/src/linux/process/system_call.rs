@@ -32,6 +32,8 @@ pub enum SystemCall {
         descriptor: u32,
         size_bytes: u64,
     },
+    /// A `fallocate` with `FALLOC_FL_ZERO_RANGE`.
+    ZeroRange,
     /// An `fcntl` that sets or tests a lock.
     Lock(LockArguments),
     /// `fsync`, `fdatasync` or `close`.
@@ -173,6 +175,7 @@ impl SystemCall {
                 pointer_bytes,
             }),
             libc::SYS_ftruncate => Self::Truncate { descriptor, size_bytes: get_offset(1) },
+            libc::SYS_fallocate if arguments[1] as i32 & libc::FALLOC_FL_ZERO_RANGE != 0 => Self::ZeroRange,
             libc::SYS_fsync | libc::SYS_fdatasync | libc::SYS_close => Self::Flush,
             libc::SYS_fcntl if LOCK_COMMANDS.contains(&(arguments[1] as i32)) => {
                 Self::Lock(LockArguments { address: arguments[2] })
@@ -201,6 +204,7 @@ fn convert_i386_number(number: libc::c_long, stack_pointer: u64) -> Option<libc:
         194 => libc::SYS_ftruncate,
         248 => libc::SYS_io_submit,
         313 => libc::SYS_splice,
+        324 => libc::SYS_fallocate,
         334 => libc::SYS_pwritev,
         379 => libc::SYS_pwritev2,
         _ => return None,
