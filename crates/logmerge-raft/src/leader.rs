@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use openraft::async_runtime::WatchReceiver;
@@ -69,7 +70,8 @@ pub(crate) async fn monitor_commit_progress<S: StateMachine>(
         let pending_bytes = node.log.count_bytes_from(metrics.last_applied.next_index());
         let mut matched_ids = metrics.replication.unwrap_or_default();
         matched_ids.remove(&metrics.id);
-        let progress = Some((metrics.vote, metrics.last_applied, matched_ids));
+        let append_progress_count = shared.peers.append_progress_count.load(Ordering::Relaxed);
+        let progress = Some((metrics.vote, metrics.last_applied, matched_ids, append_progress_count));
         let is_stalled =
             node.raft.is_leader() && can_be_replaced && pending_bytes > 0 && progress == last_progress;
         last_progress = progress;

@@ -5,7 +5,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -85,6 +85,8 @@ pub(crate) enum Response {
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
     InstallSnapshot(SnapshotResponse<Types>),
+    /// Answers no request. More of a large one has arrived, so its timeout starts again.
+    Progress,
 }
 
 impl Response {
@@ -105,6 +107,8 @@ pub(crate) struct Peers {
     pub replication_resume_time: Mutex<Instant>,
     /// See [`crate::Leadership::set_prompt_commit_notices`].
     pub has_prompt_commit_notices: AtomicBool,
+    /// Rises while a follower receives an append request over a slow link.
+    pub append_progress_count: AtomicU64,
 }
 
 impl Peers {
@@ -115,6 +119,7 @@ impl Peers {
             live_ids: Mutex::new(vec![None; transport.server_addresses().len()]),
             replication_resume_time: Mutex::new(Instant::now()),
             has_prompt_commit_notices: AtomicBool::new(false),
+            append_progress_count: AtomicU64::new(0),
             transport,
         }
     }
@@ -134,7 +139,8 @@ impl Channel {
 
     async fn receive(&mut self) -> io::Result<Response> {
         let response = self.receiver.receive().await.map_err(io::Error::other)?;
-        self.unanswered_count -= 1;
+        self.unanswered_count =
+            self.unanswered_count.saturating_sub((!matches!(response, Response::Progress)).into());
         Ok(response)
     }
 }
@@ -166,7 +172,12 @@ impl Connection {
     async fn call(&mut self, request: &Request, response_timeout: Duration) -> io::Result<Response> {
         let channel = self.get_channel().await?;
         channel.send(request)?;
-        timeout(response_timeout, channel.receive()).await?
+        loop {
+            match timeout(response_timeout, channel.receive()).await?? {
+                Response::Progress => {}
+                response => return Ok(response),
+            }
+        }
     }
 
     /// Sends a request that is answered by `Response::Done`, possibly after several syncs.
@@ -329,7 +340,7 @@ struct AppendPipeline<'a, Requests> {
     channel: &'a mut Channel,
     target: RaftId,
     requests: futures::stream::Fuse<Requests>,
-    response_timeout: Duration,
+    peers: &'a Peers,
 }
 
 impl<Requests: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendPipeline<'_, Requests> {
@@ -343,9 +354,12 @@ impl<Requests: Stream<Item = AppendEntriesRequest<Types>> + Unpin> AppendPipelin
             let Some(request) = self.requests.next().await else { return Ok(None) };
             self.send(request)?;
         }
-        match timeout(self.response_timeout, self.send_until_response()).await?? {
-            Response::Append(result) => Ok(Some(result.map_err(Into::into))),
-            response => Err(response.into_error()),
+        loop {
+            match timeout(self.peers.timeouts.election, self.send_until_response()).await?? {
+                Response::Progress => _ = self.peers.append_progress_count.fetch_add(1, Ordering::Relaxed),
+                Response::Append(result) => return Ok(Some(result.map_err(Into::into))),
+                response => return Err(response.into_error()),
+            }
         }
     }
 
@@ -388,7 +402,7 @@ impl NetStreamAppend<Types> for RaftClient {
                     .map_err(convert_error::<RPCError<Types>>)?,
                 target: self.target,
                 requests: merge_empty_requests(requests, get_max_delay).boxed().fuse(),
-                response_timeout: self.peers.timeouts.election,
+                peers: &self.peers,
             };
             let results = futures::stream::try_unfold(pipeline, |mut pipeline| async move {
                 let result = pipeline.receive_result().await;

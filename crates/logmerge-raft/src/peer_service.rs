@@ -7,6 +7,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use logmerge_rpc::Incoming;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use crate::StateMachine;
 use crate::incarnation::RaftNode;
@@ -18,10 +19,20 @@ type RequestResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
 /// Answers the requests of one connection in order, until it ends.
 pub(crate) async fn serve_connection<S: StateMachine>(shared: &Shared<S>, incoming: Incoming) {
+    // Under a quarter of the sender's timeout for an append.
+    let progress_interval = incoming.peer_lease / 25;
     let (sender, mut receiver) = incoming.into_channel::<Response, Request>();
     let handler = RequestHandler { shared, snapshot_writer: Mutex::new(None) };
     let mut responses = FuturesOrdered::new();
+    // Of the first bytes of an incomplete request, or of the last `Progress`.
+    let mut progress_time = None;
     loop {
+        let report_progress = || {
+            if progress_time.get_or_insert_with(Instant::now).elapsed() >= progress_interval {
+                progress_time = Some(Instant::now());
+                _ = sender.send(&Response::Progress);
+            }
+        };
         tokio::select! {
             biased;
             Some(result) = responses.next() => {
@@ -30,8 +41,9 @@ pub(crate) async fn serve_connection<S: StateMachine>(shared: &Shared<S>, incomi
                     return;
                 }
             }
-            request = receiver.receive(), if responses.len() < PIPELINE_DEPTH => {
+            request = receiver.receive_with_progress(report_progress), if responses.len() < PIPELINE_DEPTH => {
                 let Ok(request) = request else { return };
+                progress_time = None;
                 // Without a cooperative yield, the first poll queues an append in Raft, so appends keep their order.
                 responses.push_back(tokio::task::unconstrained(handler.handle_request(request)));
             }
@@ -87,7 +99,7 @@ impl<S: StateMachine> RequestHandler<'_, S> {
         let raft = &node.raft;
         Ok(match request {
             RaftRequest::Append(request) => {
-                *self.shared.last_append_time.lock() = tokio::time::Instant::now();
+                *self.shared.last_append_time.lock() = Instant::now();
                 Response::Append(raft.append_entries(request).await?.map_err(Into::into))
             }
             RaftRequest::PreVote(request) => Response::Vote(raft.pre_vote(request).await?),

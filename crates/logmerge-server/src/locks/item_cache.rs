@@ -92,6 +92,10 @@ impl ItemCache {
                 self.iter_cached(&oldest.keys).filter(|(_, history)| history.position == oldest.position);
             Vec::from_iter(unused).into_iter().for_each(|(keys, _)| self.remove_keys(&keys));
         }
+        // Each partition in turn can hold most of the cache.
+        if self.queue.len() < self.queue.capacity() / 4 {
+            self.queue.shrink_to(2 * self.queue.len());
+        }
     }
 
     /// The single names in `names` that followed `name` in its release.
@@ -169,6 +173,16 @@ impl ItemCache {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn partition_frees_its_queue_when_another_one_has_used_the_capacity() {
+        let mut cache = ItemCache::default();
+        let ranges = (0..1000).map(|index| KeyRange::for_attributes(InodeNumber(index)));
+        cache.insert_items(ranges.map(|keys| ItemRange { keys, items: Vec::new() }), Duration::ZERO);
+        cache.share_capacity().queued_bytes.fetch_add(CAPACITY_BYTES, Ordering::Relaxed);
+        cache.evict_oldest_ranges();
+        assert_eq!((cache.ranges.len(), cache.queue.capacity()), (0, 0));
+    }
 
     #[test]
     fn full_cache_keeps_the_newest_ranges_and_those_in_use() {

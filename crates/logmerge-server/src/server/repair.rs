@@ -60,7 +60,9 @@ impl Leader {
             let state = self.leadership.read(ClusterState::clone);
             let changes = match self.detect_membership_change(&state) {
                 Some(change) => vec![change],
-                None => create_planner(&state).plan_changes(&self.get_reconciled_epochs(), &group_sizes),
+                None => create_planner(&state)
+                    .with_unwritable_stores(self.list_unwritable_stores())
+                    .plan_changes(&self.get_reconciled_epochs(), &group_sizes),
             };
             if !changes.is_empty() {
                 self.propose_changes(&state, changes).await?;
@@ -82,6 +84,13 @@ impl Leader {
             create_planner(state).check_membership(store_id, membership).ok()?;
             Some(PlacementChange::SetMembership { store_id, membership })
         })
+    }
+
+    fn list_unwritable_stores(&self) -> Vec<StoreId> {
+        let stores = self.store_health.lock();
+        let unwritable =
+            stores.iter().filter(|(_, health)| health.is_up() && health.report.write_error.is_some());
+        unwritable.map(|(store_id, _)| *store_id).collect()
     }
 
     fn get_reconciled_epochs(&self) -> ReconciledEpochs {

@@ -3,7 +3,8 @@
 //! 1. A replaced store keeps its blocks until every store of the group has reconciled past the group's epoch. No
 //!    block can be published under an older epoch, so those stores then hold every block that it was needed for.
 //! 2. A store is replaced only when the group's other stores have reconciled, so one replica moves at a time. The
-//!    exception is another store that is both down and inactive, which would block the group for good.
+//!    exception is another store that is both down and inactive, which would block the group for good. So would a store that
+//!    lacks blocks and cannot write. It is therefore replaced too, in the groups that an inactive store is leaving.
 //! 3. Every move raises an epoch, which makes writers repeat their unpublished writes. So one plan holds all the
 //!    moves that are possible at once.
 //! 4. Progress is by group. A block that no store returns delays no replacement, and keeps a leaving store in its
@@ -28,6 +29,7 @@ pub struct PlacementPlanner<'a> {
     placement: &'a Placement,
     domains: FailureDomains,
     active_stores: Vec<StoreId>,
+    unwritable_stores: Vec<StoreId>,
     /// No replacement lowers the cluster's capacity below this.
     required_capacity_bytes: u64,
     /// The groups that occupy space on each store, planned moves included.
@@ -46,11 +48,17 @@ impl<'a> PlacementPlanner<'a> {
             placement,
             domains: FailureDomains::new(placement),
             active_stores: placement.list_active_stores(),
+            unwritable_stores: Vec::new(),
             leaving_counts,
             // A move that lowers no capacity is possible on a full file system too.
             required_capacity_bytes: required_capacity_bytes.min(placement.capacity_bytes),
             group_counts: placement.count_groups(),
         }
+    }
+
+    /// `unwritable_stores` are up, and report a write error.
+    pub fn with_unwritable_stores(self, unwritable_stores: Vec<StoreId>) -> Self {
+        Self { unwritable_stores, ..self }
     }
 
     /// Returns the reason why `store_id` cannot be given `membership`.
@@ -102,8 +110,11 @@ impl<'a> PlacementPlanner<'a> {
         let mut targets = self.active_stores.clone();
         targets.retain(|store_id| epochs.contains_key(store_id));
         let groups = &self.placement.map.groups;
-        let changes: Vec<_> =
-            (0..groups.len()).filter_map(|index| self.plan_group_change(index, &targets, epochs)).collect();
+        let mut writable_targets = targets.clone();
+        writable_targets.retain(|store_id| !self.unwritable_stores.contains(store_id));
+        let changes: Vec<_> = (0..groups.len())
+            .filter_map(|index| self.plan_group_change(index, &writable_targets, epochs))
+            .collect();
         if changes.is_empty() { self.plan_rebalance(targets, epochs, group_sizes) } else { changes }
     }
 
@@ -132,10 +143,19 @@ impl<'a> PlacementPlanner<'a> {
         if !group.leaving_stores.is_empty() && group.stores.iter().all(allows_release) {
             return Some(PlacementChange::FinishMove { group_index });
         }
-        let is_lost = |store_id| !self.is_active(store_id) && !epochs.contains_key(&store_id);
+        let has_inactive_store =
+            group.stores.iter().chain(&group.leaving_stores).any(|&id| !self.is_active(id));
+        let blocks_move = |store_id| {
+            has_inactive_store
+                && self.unwritable_stores.contains(&store_id)
+                && !self.has_reconciled(epochs, store_id, group_index)
+        };
+        let is_lost =
+            |store_id| !self.is_active(store_id) && !epochs.contains_key(&store_id) || blocks_move(store_id);
         let inactive_stores = group.stores.iter().copied().filter(|&store_id| !self.is_active(store_id));
         let old_store = inactive_stores
             .min_by_key(|store_id| Some(epochs.get(store_id)?.get_group(group_index).copied_epoch))
+            .or_else(|| group.stores.iter().copied().find(|&store_id| blocks_move(store_id)))
             .or_else(|| self.find_misplaced_store(group));
         let other_stores = exclude_store(&group.stores, old_store);
         let mut kept_stores = other_stores.iter().copied().filter(|&store_id| !is_lost(store_id)).peekable();
