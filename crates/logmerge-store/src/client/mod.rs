@@ -167,12 +167,21 @@ impl BlockClient {
     /// Sends an empty read to every store. Returns those that could not be reached.
     pub async fn probe_stores(&self) -> Vec<StoreId> {
         let Ok(placement) = self.get_placement().await else { return Vec::new() };
-        let stores =
-            placement.get_connections(&Vec::from_iter(placement.map.store_addresses.keys().copied()));
         let request = StoreRequest::Read(Vec::new());
-        join_all(stores.iter().map(|store| tokio::time::timeout(self.get_lease(), store.call(&request))))
-            .await;
-        stores.iter().filter(|store| store.is_down()).map(|store| store.store_id).collect()
+        let calls = placement
+            .connections
+            .values()
+            .map(|store| tokio::time::timeout(self.get_lease(), store.call(&request)));
+        let epochs = join_all(calls).await.into_iter().filter_map(|result| match result {
+            Ok(Ok(StoreResponse::Blocks { map_epoch, .. })) => Some(map_epoch),
+            _ => None,
+        });
+        // Stores may have moved or joined.
+        let placement = match epochs.max().is_none_or(|epoch| epoch > placement.map.epoch) {
+            true => Box::pin(self.refresh_placement()).await.unwrap_or(placement),
+            false => placement,
+        };
+        placement.connections.values().filter(|store| store.is_down()).map(|store| store.store_id).collect()
     }
 
     fn get_lease(&self) -> Duration {
