@@ -42,12 +42,14 @@ def append_after_changes(local_path: Path, remote_path: Path, access_mode: int) 
         assert os.read(pipe_reader, os.sendfile(pipe_writer, reader, 0, 1 << 16)) == contents
 
 
-def append_continuously(path: Path, reopens: bool) -> None:
+def append_continuously(path: Path, next_call: str | None) -> None:
     set_size_limit()
     descriptor = os.open(path, os.O_RDWR | os.O_APPEND | os.O_CREAT)
     for _ in range(CONCURRENT_LINE_COUNT):
         os.write(descriptor, LINE)
-        if reopens:
+        if next_call == "fsync":
+            os.fsync(descriptor)
+        elif next_call == "open":
             os.close(descriptor)
             descriptor = os.open(path, os.O_RDWR | os.O_APPEND)
 
@@ -58,9 +60,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         name: start_process(append_after_changes, *[mount / name for mount in mounts], access_mode)
         for name, access_mode in [("read-write", os.O_RDWR), ("write-only", os.O_WRONLY)]
     }
-    for index in range(4):
+    for index, next_call in enumerate([None, "open", "fsync", "fsync"]):
         process_ids[f"shared-{index}"] = start_process(
-            append_continuously, mounts[index % 2] / "shared", index > 0
+            append_continuously, mounts[index % 2] / "shared", next_call
         )
     exit_statuses = {name: wait_for_exit(process_id, 200) for name, process_id in process_ids.items()}
     is_complete = (mounts[0] / "shared").read_bytes() == LINE * 4 * CONCURRENT_LINE_COUNT

@@ -2,13 +2,14 @@
 //!
 //! An append reads the size under the inode's kernel lock. A **barrier** is a REMOVEXATTR by a thread of this process, which holds
 //! that lock from before the size becomes unbounded until it has been restored. Nothing shows whether an append waits, so the
-//! restoration starts at once. A WRITE that has the kernel lock before the barrier restores the size itself.
+//! restoration starts at once. A request that has the kernel lock before the barrier restores the size itself.
 
 use std::io;
 use std::os::fd::AsFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use logmerge_fs::InodeNumber;
 use logmerge_runtime::{HashMap, HashSet};
@@ -16,6 +17,7 @@ use rustix::fs::{Mode, OFlags};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use super::change::WaitingChange;
 use super::kernel::{KernelAccess, send_lock_request};
 use super::state::FileState;
 use super::table::CachedFile;
@@ -30,6 +32,8 @@ use crate::own_mount::mount_paths::list_paths;
 /// Each barrier occupies two threads (I12).
 static BARRIER_PERMITS: Semaphore = Semaphore::const_new(1024);
 const SIGNAL_PROBES_PER_LEASE: u32 = 40;
+/// After this time, a barrier is taken to be queued behind a write that waits for a page which the release keeps from being filled.
+const BLOCKED_WRITE_DELAY: Duration = Duration::from_millis(100);
 
 /// Sends the reply that releases the inode's kernel lock.
 pub type LockReply = Box<dyn FnOnce() + Send>;
@@ -72,6 +76,16 @@ pub async fn block_appends_in_outage(kernel: &Arc<KernelAccess>, files: &[Cached
     files.iter().for_each(|file| file.start_append_barrier(paths.remove(&file.inode)));
 }
 
+/// Called before a reply that releases the inode's kernel lock and assigns no size. An append may be queued ahead of the barrier.
+pub async fn finish_lock_holder(holder: Option<WaitingChange>) {
+    let Some(holder) = holder else { return };
+    let is_active = holder.0.append_barrier.lock().is_active;
+    if is_active || holder.0.needs_bounded_size() {
+        let _request = Box::pin(holder.0.admit_with_true_size(0, None)).await;
+        drop(holder);
+    }
+}
+
 impl CachedFile {
     /// Called before the size is restored for an open with `O_APPEND`.
     pub fn record_appender(&self, opener_id: u32) {
@@ -94,7 +108,15 @@ impl CachedFile {
                 || barrier.reply.is_some()
                 || state.waiting_change_count + state.change_count > 0
         };
-        let _ = timeout(self.kernel().get_caller_timeout(), self.wait_until(is_blocked)).await;
+        let wait_for_blocked_read = async {
+            sleep(BLOCKED_WRITE_DELAY).await;
+            // One request is the barrier's own.
+            self.wait_until(|state| state.has_had_page_read && state.waiting_request_count > 1).await
+        };
+        tokio::select! {
+            _ = timeout(self.kernel().get_caller_timeout(), self.wait_until(is_blocked)) => {}
+            () = wait_for_blocked_read => {}
+        }
     }
 
     /// Whether a WRITE must restore the size before its reply, after which the next append could overtake the barrier.

@@ -57,7 +57,7 @@ impl Drop for FileChange {
 }
 
 /// Counts a request in [`FileState::waiting_change_count`].
-pub struct WaitingChange(CachedFile);
+pub struct WaitingChange(pub(super) CachedFile);
 
 impl Drop for WaitingChange {
     fn drop(&mut self) {

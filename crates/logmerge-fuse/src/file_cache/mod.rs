@@ -49,6 +49,7 @@ use tokio::time::timeout;
 pub use self::abort::{delay_abort, run_until_aborted};
 pub use self::admission::RequestGuard;
 use self::append_barrier::block_appends_in_outage;
+pub use self::append_barrier::finish_lock_holder;
 pub use self::change::{ChangeKind, FileChange, WaitingChange, may_be_split_write};
 pub use self::handle::CacheHandle;
 use self::kernel::KernelAccess;
