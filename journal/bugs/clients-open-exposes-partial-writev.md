@@ -5,7 +5,7 @@ Script: `clients/open-exposes-partial-writev`. Found by a tester (a model). It s
 **Cause.** An `open` between two requests of the call made the file protected. `start_change` then found no recorded lock, and took the next request for a new call.
 A `close` before the first request had the same effect.
 
-**Fix.** A `writev` is now [applied at its first request](clients-crash-commits-partial-writev.md). For the calls that the mount cannot read, `may_continue_write` is set after the
+**Fix.** `may_continue_write` is set after the
 admission, and outlasts opens and closes. It implies the exclusive lock, which the next request records (`adopt_split_write_lock`). A repeated read is checked again.
 
 | Attempt | Result |
@@ -13,4 +13,4 @@ admission, and outlasts opens and closes. It implies the exclusive lock, which t
 | Let the next request take the lock during the release | `lock_for_listener` waits for that release, which then timed out. 10 of 15 runs failed |
 | Set the flag only while the lock is recorded | A `close` removes that record. 1 of 12 runs failed |
 
-**Tests.** The script, and `clients/open-exposes-partial-aio-write` for calls whose parts are applied one by one. That failed at 465e3c4, and passed 20 of 20 runs afterward.
+**Tests.** The script, and `clients/open-exposes-partial-aio-write`. That failed at 465e3c4, and passed 20 of 20 runs afterward.

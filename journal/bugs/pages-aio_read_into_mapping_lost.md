@@ -7,6 +7,10 @@ Scripts and tests: `pages/aio_read_into_mapping_lost`, `pages/i386_read_into_map
 
 **Fix.** `Sender::locate_read_buffers` also reads the requests of `io_submit`, which waits for each READ since `FUSE_ASYNC_DIO` is off. It decodes the i386 calls, and accepts a descriptor of overlayfs.
 
+**Regressions.** The first version stored the data to every request of a batch that might have sent the READ, and accepted batches of any length. A tester (a model) showed that it overwrote
+other buffers (`pages/aio-overlay-read-overwrites-other-buffer`) and took quadratic time (`pages/aio-batch-is-quadratic-with-mapping`). The sender is always one of the matching requests. So the mount
+now stores only if exactly one matches, in a batch of at most 256.
+
 **Cost.** Each AIO read by a process that has a shared writable mapping of a FUSE file needs a thread.
 
 [Other reads](pages-io_uring_read_into_mapping_lost.md) are still open.

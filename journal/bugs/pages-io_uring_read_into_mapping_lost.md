@@ -11,6 +11,6 @@ It can only [store the data again](pages-aio_read_into_mapping_lost.md), which n
 | `io_uring` | A worker thread shows no arguments. The submission ring keeps old entries that look like running ones, and a store to their buffers would corrupt memory |
 | By a process that the mount may not trace | `/proc/TID/syscall` and `mem` are refused |
 | Of another file system, with `O_DIRECT` | The mount gets no request |
-| The earlier of two reads of the same bytes in one `io_submit`, by a process with several threads | It may have completed, and another thread may be using its buffer |
+| One of several reads in one `io_submit` that may be of the same bytes, or of over 256 requests | Nothing shows which request is running, and each READ would examine all of them |
 
 No reply makes the kernel repeat the READ: `fuse_dev_do_write` refuses the restart codes, and `fuse_direct_io` ends the call at a short count.

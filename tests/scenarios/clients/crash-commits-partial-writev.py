@@ -1,7 +1,7 @@
 """The crash of a mount without a loop device leaves a part of a writev committed.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--aio]
---control writes the same bytes in 250 buffers, which the kernel does not split. --aio writes through AIO.
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+--control writes the same bytes in 250 buffers, which the kernel does not split.
 """
 
 import contextlib
@@ -12,7 +12,6 @@ import signal
 import sys
 from pathlib import Path
 
-from fixture.asynchronous_io import AioContext
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
@@ -25,12 +24,11 @@ call_counts = mmap.mmap(-1, FILE_COUNT)
 
 
 def write_until_error(path: Path, file_index: int) -> None:
-    write_buffers = AioContext().write_buffers if "--aio" in sys.argv else os.pwritev
     descriptor = os.open(path, os.O_WRONLY)
     with contextlib.suppress(OSError):
         for call_count in itertools.count(1):
             buffer = bytes([call_count % 256]) * (FILE_BYTES // BUFFER_COUNT)
-            write_buffers(descriptor, [buffer] * BUFFER_COUNT, 0)
+            os.pwritev(descriptor, [buffer] * BUFFER_COUNT, 0)
             call_counts[file_index] = min(call_count, 255)
 
 

@@ -2,7 +2,7 @@
 
 Usage: SCRIPT LOGMERGE_BINARY [--control] [--remote-writer] [--aio]
 --control writes the same bytes in 250 buffers, which the kernel does not split. --remote-writer adds a writer on the other node.
---aio writes through AIO, whose parts the mount applies one by one.
+--aio writes through AIO.
 """
 
 import os

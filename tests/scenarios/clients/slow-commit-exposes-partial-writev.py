@@ -1,7 +1,7 @@
 """On a mount without a loop device, a direct read sees a part of a writev if the cluster stalls for 3 s.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control] [--aio]
---control uses a fuseblk mount. --aio writes through AIO, whose parts the mount applies one by one.
+--control uses a fuseblk mount. --aio writes through AIO.
 """
 
 import os

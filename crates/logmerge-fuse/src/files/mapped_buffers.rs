@@ -21,6 +21,8 @@ use crate::own_mount::run_without_descriptors;
 
 /// An attempt fails only if an invalidation overlaps its copy of one page.
 const MAX_STORE_ATTEMPTS: usize = 64;
+/// Each READ of an `io_submit` examines all of its requests.
+const MAX_AIO_BATCH_LENGTH: u64 = 256;
 
 impl OpenFiles {
     /// Called before the reply to a direct READ at the file `offset`, which has `slices`.
@@ -57,7 +59,7 @@ impl OpenFiles {
         }
         let buffer = match SystemCall::read(thread_id).await {
             Ok(SystemCall::Read(read)) => read.buffers.get_single_buffer(),
-            Ok(SystemCall::SubmitAio(_)) => None,
+            Ok(SystemCall::SubmitAio(requests)) if requests.count_requests() <= MAX_AIO_BATCH_LENGTH => None,
             _ => return Ok(false),
         };
         Ok(buffer.is_none_or(|buffer| {
@@ -70,9 +72,8 @@ impl OpenFiles {
 fn store_slices(sender: Sender, offset: u64, pending_slices: &Weak<Vec<Bytes>>) -> io::Result<()> {
     let Some(slices) = pending_slices.upgrade().map(|slices| slices.to_vec()) else { return Ok(()) };
     let length = slices.iter().map(|slice| slice.len() as u64).sum();
-    let mut destinations = sender.locate_read_buffers(offset, length);
-    destinations.retain(|buffers| !are_anonymous(sender.thread_id, buffers));
-    if destinations.is_empty() {
+    let Some(buffers) = sender.locate_read_buffers(offset, length) else { return Ok(()) };
+    if are_anonymous(sender.thread_id, &buffers) {
         return Ok(());
     }
     let memory = File::options().read(true).write(true).open(format!("/proc/{}/mem", sender.thread_id))?;
@@ -80,17 +81,13 @@ fn store_slices(sender: Sender, offset: u64, pending_slices: &Weak<Vec<Bytes>>) 
     if pending_slices.strong_count() == 0 {
         return Ok(());
     }
-    let data = slices.concat();
-    destinations.into_iter().try_for_each(|buffers| store_in_buffers(&memory, buffers, &data))
-}
-
-fn store_in_buffers(memory: &File, buffers: Vec<Range<u64>>, mut remaining_data: &[u8]) -> io::Result<()> {
-    let page_bytes = rustix::param::page_size() as u64;
+    let (data, page_bytes) = (slices.concat(), rustix::param::page_size() as u64);
+    let mut remaining_data = data.as_slice();
     for Range { mut start, end } in buffers {
         while start < end {
             let part_end = end.min((start + 1).next_multiple_of(page_bytes));
             let (part, rest) = remaining_data.split_at((part_end - start) as usize);
-            store_in_page(memory, start, part)?;
+            store_in_page(&memory, start, part)?;
             (start, remaining_data) = (part_end, rest);
         }
     }

@@ -7,7 +7,6 @@ mod resize;
 mod senders;
 mod shared_mappings;
 mod size_checks;
-mod vectored_writes;
 mod write;
 mod writebacks;
 
@@ -42,7 +41,6 @@ struct OpenFile {
     is_appending: bool,
     is_executing: bool,
     opener_id: u32,
-    next_part: Mutex<Option<vectored_writes::NextPart>>,
 }
 
 pub struct OpenFiles {

@@ -103,11 +103,7 @@ impl OpenFiles {
         reply_flags.set(FopenFlags::FOPEN_NOFLUSH, !is_writable);
         reply_flags.set(FopenFlags::FOPEN_KEEP_CACHE, keeps_pages);
         let is_executing = has_flag(flags, FMODE_EXEC);
-        let next_part = Default::default();
-        Ok((
-            OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id, next_part },
-            reply_flags,
-        ))
+        Ok((OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id }, reply_flags))
     }
 
     /// `attributes` were read after `file` was opened.

@@ -65,8 +65,8 @@ impl Sender {
         identify_file(CWD, format!("/proc/{}/fd/{descriptor}", self.thread_id)) == Some(self.file_identity)
     }
 
-    /// Whether a transfer through `descriptor` can reach the file with the same buffers and offset.
-    pub fn may_transfer_through(self, descriptor: u32) -> bool {
+    /// Whether a transfer through `descriptor` may reach the file with the same buffers and offset.
+    fn may_transfer_through(self, descriptor: u32) -> bool {
         let is_on_overlay = || {
             let mount_id: i32 = read_descriptor_field(self.thread_id, descriptor, "mnt_id:")?.parse().ok()?;
             let mounts = Process::new(self.thread_id as i32).ok()?.mountinfo().ok()?;
@@ -75,27 +75,26 @@ impl Sender {
         self.is_descriptor_of_file(descriptor) || is_on_overlay() == Some(true)
     }
 
-    /// Returns the addresses that receive the `length` bytes at `offset` of a direct READ, for each read that may have sent it.
+    /// Returns the addresses that receive the `length` bytes at `offset` of a direct READ, if only one read can have sent it.
     /// Call it only in `run_without_descriptors`.
-    pub fn locate_read_buffers(self, offset: u64, length: u64) -> Vec<Vec<Range<u64>>> {
+    pub fn locate_read_buffers(self, offset: u64, length: u64) -> Option<Vec<Range<u64>>> {
         let reads = match SystemCall::read_blocking(self.thread_id) {
             Ok(SystemCall::Read(read)) => vec![read],
             // Without `FUSE_ASYNC_DIO`, `io_submit` itself waits for each READ.
-            Ok(SystemCall::SubmitAio(requests)) => requests.list_reads(self.thread_id).unwrap_or_default(),
-            _ => return Vec::new(),
+            Ok(SystemCall::SubmitAio(requests)) => requests.list_reads(self.thread_id)?,
+            _ => return None,
         };
-        let statistics = ThreadStatistics::read(self.thread_id);
-        if statistics.has_flag(libc::PF_IO_WORKER)
+        if ThreadStatistics::read(self.thread_id).has_flag(libc::PF_IO_WORKER)
             || KernelFunctions::read_request_stack(self.thread_id)
                 .is_some_and(|stack| stack.contains_any(IO_URING_FUNCTIONS))
         {
-            return Vec::new();
+            return None;
         }
-        let candidates = reads.into_iter().rev().filter_map(|read| {
+        let mut candidates = reads.into_iter().filter_map(|read| {
             self.locate_in_read(read, offset, length).filter(|_| self.may_transfer_through(read.descriptor))
         });
-        // An earlier read of the same bytes may have completed, and another thread may then reuse its buffer.
-        candidates.take(if statistics.is_only_thread() { usize::MAX } else { 1 }).collect()
+        // The sender is among them. A store to the buffer of any other read would corrupt it.
+        candidates.next().filter(|_| candidates.next().is_none())
     }
 
     /// Returns `None` unless `read` includes the `length` bytes at `offset`.

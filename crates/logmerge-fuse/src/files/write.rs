@@ -13,7 +13,6 @@ use logmerge_fs::{
 
 use super::OpenFiles;
 use super::senders::{Sender, WriteOrigin};
-use super::vectored_writes::WritePart;
 use super::writebacks::Writeback;
 use crate::file_cache::{ChangeKind, FileChange, is_unbounded_offset, may_be_split_write};
 use crate::session::request_commits::commit_request_changes;
@@ -52,41 +51,14 @@ impl OpenFiles {
     }
 
     /// Runs a WRITE other than a writeback. Keep the result until the reply has been written.
-    pub async fn write_file(
-        &self,
-        file_system: &FileSystem,
-        mut request: WriteRequest,
-    ) -> Result<Option<FileChange>> {
-        let open_file = self.handles.inspect(request.handle, Arc::clone)?;
-        let may_continue = !request.is_buffered() && may_be_split_write(request.data.len() as u64);
-        let mut next_part = None;
-        if !request.is_buffered() {
-            match self.identify_write_part(file_system, &open_file, &request).await {
-                WritePart::Separate => {}
-                WritePart::First { data, next_part: part } => (request.data, next_part) = (data, Some(part)),
-                WritePart::Applied => return Ok(None),
-            }
-        }
-        let change = self.apply_write(file_system, request, may_continue).await?;
-        if next_part.is_some() {
-            *open_file.next_part.lock() = next_part;
-        }
-        Ok(Some(change))
-    }
-
-    /// `may_continue` is set if the sender's call may send further requests.
-    async fn apply_write(
-        &self,
-        file_system: &FileSystem,
-        request: WriteRequest,
-        may_continue: bool,
-    ) -> Result<FileChange> {
+    pub async fn write_file(&self, file_system: &FileSystem, request: WriteRequest) -> Result<FileChange> {
         let (open_file, file) = self.get_current_file(file_system, request.handle).await?;
         let (inode, length) = (file.inode(), request.data.len() as u64);
         let bytes = request.offset..request.offset + length;
         let kind =
             if request.is_buffered() { ChangeKind::Buffered(bytes.clone()) } else { ChangeKind::Direct };
         open_file.cache.file.prepare_write().await?;
+        let may_continue = kind == ChangeKind::Direct && may_be_split_write(length);
         if may_continue {
             open_file.cache.file.prepare_split_write().await;
         }

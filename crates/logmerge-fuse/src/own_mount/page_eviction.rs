@@ -9,11 +9,12 @@ use std::sync::Arc;
 
 use logmerge_runtime::HashSet;
 use procfs::process::{MemoryMap, Process, all_processes};
-use rustix::fs::{Advice, CWD};
+use rustix::fs::{Advice, AtFlags, CWD, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use super::OwnMount;
 use super::mount_paths::list_paths;
+use crate::linux::notifications::UNBOUNDED_BYTES;
 
 /// `MADV_PAGEOUT` skips a page in another CPU's LRU batch, which the `POSIX_FADV_DONTNEED` of the first pass drains.
 const PASS_COUNT: usize = 2;
@@ -38,12 +39,20 @@ impl OwnMount {
             }
         }
         // Only a page table entry leads to a page of the other files. Each mapping is emptied before the next is filled.
-        for (process, pidfd) in list_processes() {
-            for mapping in self.list_mappings(&process) {
-                if !inodes_with_descriptors.contains(&mapping.inode) {
-                    fault_in_cached_pages(&process, &mapping);
-                    (0..PASS_COUNT).for_each(|_| evict_mapped_pages(&mapping, &pidfd));
-                }
+        let mut mappings = Vec::new();
+        for (process, _) in list_processes() {
+            let unreached = self
+                .list_mappings(&process)
+                .filter(|mapping| !inodes_with_descriptors.contains(&mapping.inode));
+            mappings.extend(
+                unreached.filter_map(|mapping| Some((process.pid, clip_to_file(&process, mapping)?))),
+            );
+        }
+        mappings.sort_by_key(|(_, mapping)| mapping.address.1 - mapping.address.0);
+        for (process_id, mapping) in mappings {
+            if let Some((process, pidfd)) = Process::new(process_id).ok().and_then(open_pidfd) {
+                fault_in_cached_pages(&process, &mapping);
+                (0..PASS_COUNT).for_each(|_| evict_mapped_pages(&mapping, &pidfd));
             }
         }
     }
@@ -71,10 +80,23 @@ impl OwnMount {
 
 /// Returns each process with its pidfd.
 fn list_processes() -> impl Iterator<Item = (Process, OwnedFd)> {
-    all_processes().into_iter().flatten().flatten().filter_map(|process| {
-        let pidfd = pidfd_open(Pid::from_raw(process.pid)?, PidfdFlags::empty()).ok()?;
-        Some((process, pidfd))
-    })
+    all_processes().into_iter().flatten().flatten().filter_map(open_pidfd)
+}
+
+fn open_pidfd(process: Process) -> Option<(Process, OwnedFd)> {
+    let pidfd = pidfd_open(Pid::from_raw(process.pid)?, PidfdFlags::empty()).ok()?;
+    Some((process, pidfd))
+}
+
+/// Returns the part of `mapping` within the kernel's size of its file. A file with an unbounded size has no pages.
+fn clip_to_file(process: &Process, mut mapping: MemoryMap) -> Option<MemoryMap> {
+    let (start, end) = mapping.address;
+    let path = format!("/proc/{}/map_files/{start:x}-{end:x}", process.pid);
+    let size_bytes = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::SIZE).ok()?.stx_size;
+    let length =
+        size_bytes.saturating_sub(mapping.offset).next_multiple_of(rustix::param::page_size() as u64);
+    mapping.address.1 = start + length.min(end - start);
+    (size_bytes < UNBOUNDED_BYTES).then_some(mapping)
 }
 
 /// The fault of a page that is not cached fails, and raises no signal in `process`.

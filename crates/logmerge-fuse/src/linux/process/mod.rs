@@ -20,7 +20,7 @@ pub use self::progress::{
     ProgressProbe, Sleep, identify_sleep, is_suspended, list_all_threads, list_descendant_threads,
     wait_for_runnable_threads,
 };
-pub use self::system_call::{CallBuffers, EndRelativeRange, ReadArguments, SystemCall, WriteArguments};
+pub use self::system_call::{EndRelativeRange, ReadArguments, SystemCall, WriteArguments};
 
 /// Enough for `stat`, and for the innermost 64 frames, which is all that `stack` has.
 const USUAL_FILE_BYTES: usize = 4096;
@@ -193,10 +193,6 @@ impl ThreadStatistics {
     /// The core on which the thread last ran.
     pub fn get_core(&self) -> Option<usize> {
         self.0.as_ref()?.processor?.try_into().ok()
-    }
-
-    pub fn is_only_thread(&self) -> bool {
-        self.0.as_ref().is_some_and(|stat| stat.num_threads == 1)
     }
 
     /// As in `proc_pid_stat(5)`.

@@ -12,7 +12,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a request waits for its sender to sleep.
 const MAX_POLL_COUNT: usize = 10_000;
 /// The most entries that are read from an array of `iocb` pointers.
-const MAX_AIO_REQUEST_COUNT: u64 = 1 << 16;
+const MAX_AIO_REQUEST_COUNT: u64 = 1024;
 /// `IOCB_CMD_PREAD` and `IOCB_CMD_PREADV`.
 const AIO_READ_OPCODES: [u16; 2] = [0, 7];
 /// `IOCB_CMD_PWRITE` and `IOCB_CMD_PWRITEV`.
@@ -62,13 +62,13 @@ pub struct WriteArguments {
 }
 
 /// The memory that a read fills, or that a write copies.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default)]
 pub struct CallBuffers {
     /// Whether `address` and `count` describe an array of `iovec`, instead of a buffer.
     pub is_vectored: bool,
     address: u64,
-    pub count: u64,
-    pub pointer_bytes: u64,
+    count: u64,
+    pointer_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -235,23 +235,6 @@ impl CallBuffers {
         let memory = Process::new(thread_id as i32).ok()?.mem().ok()?;
         Some(read_words(&memory, self.address, 2 * self.count, self.pointer_bytes)?.as_chunks().0.to_vec())
     }
-
-    /// Returns the contents of all buffers, unless they exceed `max_bytes` or the thread could not read one of them. Reads the
-    /// thread's memory, like [`AioRequests::list_writes`].
-    pub fn read_data(self, thread_id: u32, max_bytes: u64) -> Option<Vec<u8>> {
-        let buffers = self.list_buffers(thread_id)?;
-        let length = buffers.iter().try_fold(0u64, |sum, [_, length]| sum.checked_add(*length))?;
-        let mut data = vec![0u8; (length <= max_bytes).then_some(length)? as usize];
-        let to_iovec =
-            |[address, length]: [u64; 2]| libc::iovec { iov_base: address as _, iov_len: length as _ };
-        let local = libc::iovec { iov_base: data.as_mut_ptr().cast(), iov_len: data.len() };
-        let remote = Vec::from_iter(buffers.into_iter().map(to_iovec));
-        // SAFETY: the kernel writes only to `data`. Unlike `/proc/TID/mem`, this call respects the protection of a page.
-        let read_bytes = unsafe {
-            libc::process_vm_readv(thread_id as _, &local, 1, remote.as_ptr(), remote.len() as _, 0)
-        };
-        (read_bytes == length as isize).then_some(data)
-    }
 }
 
 impl LockArguments {
@@ -265,6 +248,10 @@ impl LockArguments {
 }
 
 impl AioRequests {
+    pub fn count_requests(self) -> u64 {
+        self.request_count
+    }
+
     /// Reads the thread's memory. That can fault in a page of this process's own mount, so call it only in
     /// `run_without_descriptors`.
     pub fn list_writes(self, thread_id: u32) -> Option<Vec<WriteArguments>> {
