@@ -8,7 +8,7 @@ import os
 import time
 
 from fixture.files import write_synced_file
-from fixture.isolation import run_scenario
+from fixture.isolation import run_scenario, skip_without_queue_discipline
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import run_command, run_in_child, start_process
 
@@ -47,4 +47,5 @@ def run_test(binary, directory, is_control):
     return longest_seconds >= TIMEOUT_SECONDS
 
 
+skip_without_queue_discipline(*"tbf rate 1mbit burst 128k latency 20ms".split())
 run_scenario(run_test)
