@@ -17,4 +17,4 @@ The `ETIMEDOUT` of the same report came from a wait cycle with a write, which is
 `pages/growing_files_after_pauses` runs the same workload, and checks that no reader gets zeros or stays blocked.
 
 **Without a pause.** The script's control failed too, at its lease of 1 s and a load average of 300: a release gave up on a restoring thread after an eighth of the lease. It now waits up to a whole lease for a thread
-that has been given a size. The caller of a SETATTR still has only that eighth.
+that has been given a size. The caller of a SETATTR still has only that eighth, and the control still failed in 1 of 2 runs at a load average of 130. One run at the default lease passed.
