@@ -131,8 +131,20 @@ impl KernelDirectories {
         );
     }
 
+    /// Keeps this mount a user of `directories` for a lease, although its kernel may forget them. Otherwise other nodes would move
+    /// them without waiting for the retry lock of a restarted call.
+    pub fn extend_uses(&self, directories: impl Iterator<Item = InodeNumber>) {
+        let uses = Vec::from_iter(directories.map(|directory| self.file_system.use_inode(directory)));
+        let lease = self.file_system.environment().settings.lease;
+        tokio::spawn(async move {
+            sleep(lease).await;
+            drop(uses)
+        });
+    }
+
     fn record_failure(&self, thread_id: u32, failure: Failure) {
         if !self.locations.is_move_thread(thread_id) {
+            self.extend_uses(failure.moved_directory.iter().chain(&failure.renamed_directories).copied());
             self.set_phase(thread_id, Phase::Failed(failure, Instant::now()));
         }
     }

@@ -128,6 +128,10 @@ impl KernelNames {
                 self.wait_for_creator(thread_id, entry.attributes.inode).await;
             }
             *result = replacement;
+        } else {
+            let entries = [result.as_ref(), replacement.as_ref()].into_iter().flatten();
+            self.directories
+                .extend_uses(entries.filter_map(|entry| Some(entry.directory_use.as_ref()?.inode())));
         }
         !has_directory
     }
