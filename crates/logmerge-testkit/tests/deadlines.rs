@@ -117,3 +117,15 @@ async fn commit_record_that_takes_over_a_lease_to_send_is_sent_once() {
         assert_eq!(cluster.sum_counters()["client_fences"], 0);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn fenced_client_rejoins_over_a_slow_link_to_many_stores() {
+    let options = ClusterOptions { store_count: 12, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let client = connect_client(&cluster, "client").await;
+    cluster.network().set_bandwidth("client", 20_000);
+    cluster.evict_clients().await;
+    timeout(3 * LEASE, client.write("file", vec![1])).await.unwrap().unwrap();
+    timeout(3 * LEASE, client.commit()).await.unwrap().unwrap();
+    assert_eq!(cluster.sum_counters()["client_fences"], 1);
+}

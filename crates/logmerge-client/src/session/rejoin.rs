@@ -4,18 +4,18 @@
 
 use std::collections::BTreeSet;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
+use futures::{StreamExt, stream};
 use logmerge_format::{SegmentId, StoreId};
 use logmerge_rpc::ServerClient;
 use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
-use tokio::time::sleep;
 
 use crate::client::Shared;
 use crate::state::Lifecycle;
 
 /// The request and its answer each exceed a jumbo frame, since a path that passes only small packets carries no block.
 static PROBE_SEGMENT_IDS: [SegmentId; 1024] = [SegmentId(u64::MAX - 1); 1024];
+/// Concurrent probes share the link, and each has a timeout.
+const MAX_CONCURRENT_PROBES: usize = 4;
 
 /// Also returns when the client is being closed.
 pub(crate) async fn wait_for_stores(shared: &Shared) {
@@ -47,8 +47,8 @@ async fn has_store_connectivity(shared: &Shared) -> bool {
     let Ok(map) = shared.blocks.refresh_map().await else { return false };
     let probe_store =
         |id: StoreId| async move { shared.blocks.list_blocks(id, &PROBE_SEGMENT_IDS).await.ok().map(|_| id) };
-    let probes = FuturesUnordered::from_iter(map.store_addresses.keys().copied().map(probe_store));
-    let mut answers = std::pin::pin!(probes.take_until(sleep(shared.settings().lease / 4)));
+    let store_ids = Vec::from_iter(map.store_addresses.keys().copied());
+    let mut answers = stream::iter(store_ids).map(probe_store).buffer_unordered(MAX_CONCURRENT_PROBES);
     let mut reached_ids = BTreeSet::new();
     while let Some(answer) = answers.next().await {
         reached_ids.extend(answer);

@@ -249,3 +249,14 @@ async fn large_commands_that_wait_together_do_not_end_the_term() {
     let outputs = join_all((0..3).map(|value| leadership.propose(Command::new(value, 44 << 20)))).await;
     assert!(outputs.iter().all(Result::is_ok));
 }
+
+#[tokio::test(start_paused = true)]
+async fn entry_that_takes_many_election_timeouts_to_send_commits_in_its_term() {
+    let cluster = Cluster::start(3).await;
+    let (_, leadership) = cluster.wait_for_leader().await;
+    (0..3).for_each(|index| cluster.network.set_bandwidth(&get_host(index), 200_000));
+    let start_time = Instant::now();
+    let output = leadership.propose(Command::new(1, 2 << 20));
+    tokio::time::timeout(Duration::from_secs(30), output).await.unwrap().unwrap();
+    assert!(start_time.elapsed() > Duration::from_secs(10), "elapsed={:?}", start_time.elapsed());
+}

@@ -3,7 +3,7 @@
 //! A client that finds no leader tells the servers that it does reach. Each follower tells the leader in the answer to its
 //! next probe, since the leader may accept no connection. The leader passes the leadership to one of them, and does not
 //! fence that client meanwhile.
-//! Unless most clients are silent, such transfers become ever rarer, since there may be no server that
+//! Unless most running clients report, such transfers become ever rarer, since there may be no server that
 //! every client reaches.
 
 use std::cmp::Reverse;
@@ -104,23 +104,25 @@ impl Node {
 
     /// The leader's side.
     pub(super) async fn serve_leadership_requests(&self, leader: &Leader) -> Result<(), NotLeader> {
-        let mut requests = LeadershipRequests::new();
+        let (mut requests, mut partitioned_ids) = (LeadershipRequests::new(), BTreeSet::new());
         loop {
             // A client's reports to two followers arrive within two such intervals.
             sleep(leader.lease() / 40).await;
             let new_requests = std::mem::take(&mut *leader.roster.leadership_requests.lock());
             if !requests.is_empty() || !new_requests.is_empty() {
-                self.handle_leadership_request(leader, &mut requests, new_requests);
+                self.handle_leadership_request(leader, &mut requests, new_requests, &mut partitioned_ids);
             }
         }
     }
 
-    /// Adds `new_requests` to `requests`, and removes the requests that cause no transfer.
+    /// Adds `new_requests` to `requests`, and removes the requests that cause no transfer. `partitioned_ids` are the silent
+    /// clients that have reported in this term.
     fn handle_leadership_request(
         &self,
         leader: &Leader,
         requests: &mut LeadershipRequests,
         new_requests: LeadershipRequests,
+        partitioned_ids: &mut BTreeSet<ClientId>,
     ) {
         let (limiter, is_first_request) = (&mut *self.transfer_limiter.lock(), requests.is_empty());
         if !new_requests.is_empty() {
@@ -129,13 +131,14 @@ impl Node {
         }
         for (&server_index, client_ids) in &new_requests {
             requests.entry(server_index).or_default().extend(client_ids);
+            partitioned_ids.extend(client_ids.iter().flatten());
         }
         if is_first_request {
             return;
         }
 
         let (silent_ids, client_count) = leader.list_silent_clients();
-        // Each term restarts the leases, so it must last until the dead clients are fenced, after 1.1 leases.
+        // Each term restarts the leases, so it must last until the dead clients that others wait for are fenced, after 1.1 leases.
         let is_early = leader.start_time.elapsed() < leader.lease() * 5 / 4;
         if is_early {
             requests.retain(|_, client_ids| {
@@ -143,7 +146,9 @@ impl Node {
                 !client_ids.is_empty()
             });
         }
-        let is_limited = is_early || silent_ids.len() <= client_count / 2;
+        // Dead clients do not count, since each term restarts the time after which they are fenced without a waiter.
+        partitioned_ids.retain(|client_id| silent_ids.contains(client_id));
+        let is_limited = is_early || partitioned_ids.len() <= client_count - silent_ids.len();
         let successor_index = leader.choose_successor(requests);
         let Some(successor_index) = successor_index.filter(|_| !is_limited || limiter.permits_transfer())
         else {
