@@ -81,4 +81,4 @@ The leader of four clients had grown from 43 to 663 MiB in 46 minutes. At 5523b8
 It was no leak, but two bounded structures that fill slowly. A follower's growth is the Raft log, which takes 1.5 times its size on disk and was first purged in minute 9.
 The leader's levelled off in minute 4. Its only large cache was that of released items, 128 MiB by a count that omitted most of its overhead; we did not profile the heap.
 With the new cache and `raft_log_size=8MiB`, the same load left the followers level at 58 MiB (anonymous memory, a debug build). The leader had 120 MiB in minute 2, 170 in minute 4 and 203 when the run was
-stopped in minute 6.5. That is within its caches' limits, but the run was too short to show it level off.
+stopped in minute 6.5. That is within its caches' limits, but the run was too short to show it level off. A longer run [found a leak](bugs/known-k31-leader-memory-grows.md).

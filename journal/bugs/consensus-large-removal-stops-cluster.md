@@ -1,6 +1,6 @@
 # A Raft entry that was slow to transmit was resent without end
 
-A tester (a model) found it with a script that needs the kernel's `tbf` queue. With `lease=3s` and 30 Mbit/s between the servers, the removal of one large file blocked every commit, and `status` showed health.
+A tester (a model) found it with `consensus/large-removal-stops-cluster`. With `lease=3s` and 30 Mbit/s between the servers, the removal of one large file blocked every commit, and `status` showed health.
 
 **Cause.** An append had a fixed timeout of 0.18 leases, after which it was sent again from its first byte. So had a snapshot chunk, with 0.36.
 
