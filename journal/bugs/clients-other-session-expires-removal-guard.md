@@ -11,4 +11,4 @@ Script and test: `clients/other-session-expires-removal-guard`. Found by a teste
 
 An input is a file that the session (`setsid(2)`) of a process with a lost change had opened for reading, or whose `rename` or `link` was lost. The mount remembers at least its last 65,536 opens. The guard of all other files is unchanged.
 
-**Cost.** The first removal or overwrite of each such file fails, however late it comes, unless `fsync` or `syncfs` has reported the loss in that session. Each `open` for reading looks up its caller's session (not measured).
+**Cost.** The first removal or overwrite of each such file fails, however late it comes, unless `fsync` or `syncfs` has reported the loss, or [the guard has reached its limit](clients-input-guard-never-expires.md). Each `open` for reading looks up its caller's session (not measured).

@@ -15,4 +15,4 @@ mounts. Neither command reports a lost change there.
 
 Test: the script. Cost: `umount` waits during an outage of the stores even if a bind mount remains. A fatal signal ends that wait, and `umount --lazy` skips it.
 
-[A later fix](known-k12-system-calls-commit-nothing.md) covers the system calls, and has replaced the recognition of `umount`.
+[A later fix](known-k12-system-calls-commit-nothing.md) covers the system calls, and limits the wait of `umount`.

@@ -4,7 +4,7 @@ Script and test: `known/k13-process-overwrites-own-input`. Found while fixing [k
 
 **Cause.** The overwrite guard exempted the process that had lost the change, since it could not tell an input from that process's other files.
 
-**Fix.** The mount [records the inputs](clients-other-session-expires-removal-guard.md). The process's first truncation or hole punch of each fails, unless its lost change was of that file.
+**Fix.** The mount [records the inputs](clients-other-session-expires-removal-guard.md). The process's first truncation or hole punch of each fails.
 
 **Cost.** That call also fails if the output did not depend on the file.
 

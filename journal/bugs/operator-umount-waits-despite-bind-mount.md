@@ -4,6 +4,4 @@ Script and test: `operator/umount-waits-despite-bind-mount`, which b1c06c7 passe
 
 **Cause.** The mount committed in each STATFS of a thread named `umount`.
 
-**Fix.** That is removed. [Changes commit before they return while a bind mount exists](known-k12-system-calls-commit-nothing.md) instead.
-
-**Cost.** `umount` no longer commits if only another mount namespace keeps the file system, as in 0.2.0. The process keeps running, and commits within `commit_interval`.
+**Fix.** [That wait](operator-umount-skips-commit-with-other-mount.md) now ends after 3 s, and [changes commit before they return while a bind mount exists](known-k12-system-calls-commit-nothing.md).

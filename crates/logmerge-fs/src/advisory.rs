@@ -279,11 +279,9 @@ impl File {
             && self.description.shared.lock_holders.list_inodes_with_lost_lock().contains(&self.inode())
     }
 
-    /// Whether a lock has been requested through this handle, by an owner that has not closed the file since.
-    pub fn has_lock_owner(&self) -> bool {
-        let by_inode = self.description.shared.lock_holders.by_inode.read();
-        let mut holders = by_inode.get(&self.inode()).into_iter().flatten();
-        holders.any(|holder| Arc::ptr_eq(&holder.handle, &self.description.status))
+    /// Whether a lock has been granted through this handle since the last fence.
+    pub fn has_new_lock_grant(&self) -> bool {
+        self.description.status.get_grant_fence_count() == Some(self.to_file_system().fence_count())
     }
 
     /// Makes the changes of the caller's process fail until it calls [`close_descriptor`](Self::close_descriptor), because it has a
@@ -364,6 +362,9 @@ impl File {
         let result = self.check_after_fence().await;
         if is_acquired && result.is_err() {
             self.description.shared.client.release_advisory_lock(lock.to_message(self.inode())).await?;
+        }
+        if is_acquired && result.is_ok() {
+            self.description.status.record_lock_grant(self.to_file_system().fence_count());
         }
         result.map(|()| is_acquired)
     }

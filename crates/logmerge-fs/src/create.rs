@@ -24,6 +24,7 @@ impl File {
         let file = Self::new(file_system, inode);
         if let Some(transaction) = creation {
             file.description.status.record_change(transaction);
+            file_system.shared.losses.record_new_file(inode);
         }
         file
     }

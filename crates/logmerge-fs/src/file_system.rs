@@ -99,6 +99,11 @@ pub trait Kernel: Send + Sync {
         LostDescriptor::Absent
     }
 
+    /// Whether programs can use file locks that the library does not see.
+    fn has_local_locks(&self) -> bool {
+        false
+    }
+
     /// Like the next two methods, it is called inside an operation and must not call the client.
     fn read_credentials(&self, _caller: Caller) -> crate::Credentials {
         crate::Credentials::default()
@@ -259,6 +264,11 @@ impl FileSystem {
     /// Fails with `EIO`, once, if this process's rename of `inode` has failed because that file has lost a change.
     pub fn record_input(&self, inode: InodeNumber) -> Result<()> {
         self.get_caller_process().map_or(Ok(()), |process| self.shared.losses.record_read(process, inode))
+    }
+
+    /// Call it before `directory` is listed. Fails with `EIO`, once, if a lost change has failed this process's rename of it.
+    pub fn check_refused_rename(&self, directory: InodeNumber) -> Result<()> {
+        self.shared.losses.check_directory_open(self, directory)
     }
 
     /// Returns each [process](Kernel::get_process_id) with a lost change, and counts its callers' losses as reported.

@@ -21,7 +21,7 @@ use std::sync::{Arc, Weak};
 
 use crossbeam_utils::CachePadded;
 use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
-use logmerge_format::{InodeNumber, Timestamp};
+use logmerge_format::{InodeNumber, Key, Timestamp};
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::{Mutex, MutexGuard};
 use thread_local::ThreadLocal;
@@ -36,6 +36,9 @@ const MAX_SUBJECT_COUNT: usize = 1 << 20;
 /// Caller ids are reused, so a removal fails only this long after the first change that follows the fence. Other processes'
 /// removals fail for this long after the first of them.
 pub(crate) const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
+
+/// The new files remembered for one lost transaction (I12). Further ones are recognized only by their times.
+const MAX_LATER_FILE_COUNT: usize = 1 << 16;
 
 /// The processes remembered for one handle (I12).
 const MAX_LOCKING_PROCESS_COUNT: usize = 256;
@@ -68,12 +71,12 @@ impl CallClass {
 /// Makes removals and overwrites fail on the mount of a process that lost a change, until a commit reports that loss to it.
 #[derive(Default)]
 struct MountGuard {
-    /// The process itself is refused only one removal.
+    /// The process itself is refused removals until it repeats one, or has been refused a rename.
     has_refused_owner: bool,
     /// Programs ignore a failed removal of a temporary file, so their first rename is refused even after one.
     has_refused_owner_rename: bool,
-    /// The inode of the process's refused removal. A process that repeats that call has not ignored the error.
-    refused_inode: Option<InodeNumber>,
+    /// The entry of the process's last refused removal. A process that repeats that call has not ignored the error.
+    refused_key: Option<Key>,
     /// After a failed writeback, other sessions must be able to free space.
     is_limited_to_session: bool,
     /// Indexed by [`CallClass`].
@@ -116,13 +119,15 @@ struct TransactionChanges {
     renamed_inodes: HashSet<InodeNumber>,
     /// Those of `inodes` whose `link` has been refused. That is no report, since programs then try a rename.
     refused_link_inodes: HashSet<InodeNumber>,
-    /// The process and inode of each rename that was refused for `inodes`. Programs then try a copy, so its next open fails too.
-    refused_renames: HashSet<(u32, InodeNumber)>,
+    /// The process and inode of each refused rename, and whether that inode was in `inodes`. Programs then try a copy.
+    refused_renames: HashMap<(u32, InodeNumber), bool>,
     /// Callers whose next rename or removal fails if the transaction is lost.
     guarded_caller_ids: HashSet<u32>,
     guard_start_time: Option<Instant>,
     mount_guards: HashMap<CallerProcess, MountGuard>,
-    /// Set at the fence. A file with a later ctime is guarded against overwrites only if it is in `inputs`.
+    /// Files that this client has created after the loss, and so were no input of these changes.
+    later_files: HashSet<InodeNumber>,
+    /// Set at the fence. Reads update no atime, so a later atime and ctime indicate a later file of another client.
     loss_time: Option<Timestamp>,
     inputs: LostInputs,
     is_reported_by_syncfs: bool,
@@ -179,7 +184,8 @@ fn find_or_add_transaction(
             renamed_inodes: HashSet::default(),
             mount_guards: HashMap::default(),
             refused_link_inodes: HashSet::default(),
-            refused_renames: HashSet::default(),
+            refused_renames: HashMap::default(),
+            later_files: HashSet::default(),
             loss_time: None,
             inputs: LostInputs::default(),
             is_reported_by_syncfs: false,
@@ -204,8 +210,9 @@ pub(crate) fn build_lost_lock_error(caller_id: u32) -> Error {
 }
 
 /// A rename or a removal.
-#[derive(Clone, Copy)]
 pub(crate) struct RemovalCall {
+    /// The entry that is removed or moved.
+    pub key: Key,
     /// The inode that a rename moves.
     pub source: Option<InodeNumber>,
     /// The inode that loses a link.
@@ -302,14 +309,25 @@ impl LossTracker {
     /// Fails, once, if `process` has been refused a rename of `inode` because that file has lost a change.
     pub fn record_read(&self, process: CallerProcess, inode: InodeNumber) -> Result<()> {
         self.recent_reads.lock().record_read(process.session_id, inode);
+        fail_if_lost(self.take_refused_rename(process, inode) == Some(true))
+    }
+
+    /// Fails, once, if the caller's process has been refused a rename of `directory`, below which a file may have lost a change.
+    pub fn check_directory_open(&self, caller: &FileSystem, directory: InodeNumber) -> Result<()> {
         fail_if_lost(
-            self.may_have_losses.load(Ordering::Acquire)
-                && self
-                    .history
-                    .lock()
-                    .iter_mut()
-                    .any(|changes| changes.refused_renames.remove(&(process.id, inode))),
+            self.identify_after_loss(caller)
+                .and_then(|process| self.take_refused_rename(process, directory))
+                .is_some(),
         )
+    }
+
+    fn take_refused_rename(&self, process: CallerProcess, inode: InodeNumber) -> Option<bool> {
+        self.may_have_losses.load(Ordering::Acquire).then_some(())?;
+        self.history
+            .lock()
+            .iter_mut()
+            .filter_map(|changes| changes.refused_renames.remove(&(process.id, inode)))
+            .max()
     }
 
     /// Whether `inode` has lost a change that has not been reported, and no `link` of it has been refused.
@@ -528,7 +546,9 @@ impl LossTracker {
         let session_id = self.identify_after_loss(caller).map(|process| process.session_id);
         let mut has_loss = false;
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
-            changes.inputs.remove_owners(|owner| Some(owner.session_id) == session_id);
+            // The owners' sessions may have ended, so any session can end this guard.
+            has_loss |=
+                std::mem::take(&mut changes.inputs).count_inputs() > 0 && !changes.is_reported_by_syncfs;
             let guards = changes.mount_guards.extract_if(|owner, _| Some(owner.session_id) == session_id);
             has_loss |= guards.filter(|(_, guard)| !guard.is_expired()).count() > 0;
             has_loss |=
@@ -549,14 +569,17 @@ impl LossTracker {
     }
 
     /// Whether `call` by this caller must fail.
-    pub fn is_removal_guarded(&self, caller: &FileSystem, call: RemovalCall) -> bool {
+    pub fn is_removal_guarded(&self, caller: &FileSystem, call: &RemovalCall) -> bool {
         if !self.may_have_losses.load(Ordering::Acquire) {
             return false;
         }
-        let (RemovalCall { source, removed }, process) = (call, caller.get_caller_process());
+        let (&RemovalCall { ref key, source, removed }, process) = (call, caller.get_caller_process());
         self.lock_history().iter_mut().filter(|changes| changes.is_lost()).any(|changes| {
-            if let Some(guard) = process.and_then(|process| changes.mount_guards.get_mut(&process)) {
-                guard.has_refused_owner_rename |= source.is_none() && guard.refused_inode == removed;
+            if let Some(guard) = process.and_then(|process| changes.mount_guards.get_mut(&process))
+                && source.is_none()
+                && guard.refused_key.as_ref() == Some(key)
+            {
+                (guard.has_refused_owner, guard.has_refused_owner_rename) = (true, true);
             }
             changes.guarded_caller_ids.contains(&caller.caller.id)
                 || source.is_some_and(|inode| changes.inodes.contains(&inode))
@@ -572,17 +595,19 @@ impl LossTracker {
     pub fn check_overwrite(&self, caller: &FileSystem, inode: &Inode, kind: Overwrite) -> Result<()> {
         self.check_no_lost_ancestor(caller)?;
         let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
-        let (ctime, inode, mut is_refused) = (inode.value.ctime, inode.number, false);
+        let (creation_time, inode) = (inode.value.atime.min(inode.value.ctime), inode.number);
+        let mut is_refused = false;
         let is_fenced =
             |changes: &&mut TransactionChanges| changes.is_lost() && changes.failed_writeback.is_none();
         for changes in self.lock_history().iter_mut().filter(is_fenced) {
-            // A process may repeat its lost changes, and keep updating its other files.
-            let includes_own_inputs = kind == Overwrite::Deallocation && !changes.inodes.contains(&inode);
-            if changes.inputs.is_guarded(inode, process, includes_own_inputs) {
+            // A process may keep updating its files in place.
+            if changes.inputs.is_guarded(inode, process, kind == Overwrite::Deallocation) {
                 changes.inputs.record_refusal(inode, process);
                 is_refused = true;
             }
-            if changes.loss_time.is_some_and(|time| ctime > time) {
+            if changes.later_files.contains(&inode)
+                || changes.loss_time.is_some_and(|time| creation_time > time)
+            {
                 continue;
             }
             for (owner, guard) in &mut changes.mount_guards {
@@ -603,15 +628,30 @@ impl LossTracker {
         Ok(())
     }
 
+    /// Call it after a file has been created.
+    pub fn record_new_file(&self, inode: InodeNumber) {
+        if self.may_have_losses.load(Ordering::Acquire) {
+            for changes in self.history.lock().iter_mut().filter(|changes| changes.is_lost()) {
+                if changes.mount_guards.is_empty() {
+                    changes.later_files = HashSet::default();
+                } else if changes.later_files.len() < MAX_LATER_FILE_COUNT {
+                    changes.later_files.insert(inode);
+                }
+            }
+        }
+    }
+
     /// Returns the error of a guarded removal, and counts that as a report.
     pub fn report_guarded_removal(&self, caller: &FileSystem, call: RemovalCall) -> Error {
-        let (RemovalCall { source, removed }, caller_id) = (call, caller.caller.id);
+        let (RemovalCall { key, source, removed }, caller_id) = (call, caller.caller.id);
         let (process, mut writeback_error) = (caller.get_caller_process(), None);
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
             changes.guarded_caller_ids.remove(&caller_id);
             let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
-            if is_cause && let Some((process, inode)) = process.zip(source) {
-                changes.refused_renames.insert((process.id, inode));
+            if let Some((process, inode)) = process.zip(source)
+                && (is_cause || changes.mount_guards.contains_key(&process))
+            {
+                changes.refused_renames.insert((process.id, inode), is_cause);
             }
             if let Some((process, inode)) = process.zip(removed) {
                 is_cause |= changes.inputs.is_guarded(inode, process, true);
@@ -622,7 +662,8 @@ impl LossTracker {
                     && guard.refuses_removal(*owner, process, source.is_some())
                 {
                     if process.id == owner.id {
-                        (guard.has_refused_owner, guard.refused_inode) = (true, removed);
+                        guard.refused_key = Some(key.clone());
+                        guard.has_refused_owner |= source.is_some() || guard.is_limited_to_session;
                         guard.has_refused_owner_rename |= source.is_some();
                     }
                     guard.record_refusal(CallClass::for_removal(*owner, process));
@@ -663,6 +704,8 @@ pub(crate) struct HandleStatus(Mutex<HandleChanges>);
 struct HandleChanges {
     is_failed: bool,
     has_lost_lock: bool,
+    /// The client's fence count at the last grant of a lock through the handle.
+    grant_fence_count: Option<u64>,
     /// The processes that have made lock requests through the handle, the latest first.
     locking_process_ids: Vec<u32>,
     /// Of a writeback that failed for another reason than a fence. Reported once.
@@ -705,6 +748,14 @@ impl HandleStatus {
 
     pub fn has_locking_process(&self, process_id: u32) -> bool {
         self.0.lock().locking_process_ids.contains(&process_id)
+    }
+
+    pub fn record_lock_grant(&self, fence_count: u64) {
+        self.0.lock().grant_fence_count = Some(fence_count);
+    }
+
+    pub fn get_grant_fence_count(&self) -> Option<u64> {
+        self.0.lock().grant_fence_count
     }
 
     pub fn is_used_for_locks(&self) -> bool {

@@ -2,13 +2,16 @@
 //!
 //! An **input** is a file that the session of a process with a lost change had opened for reading or read as a symlink, or whose
 //! rename or link was lost.
-//! Each has its own timeout, which only a refused call on that file starts. So no unrelated call and no delay ends its guard.
+//! Each has its own timeout, which only a refused call on that file starts. So no call on a file that is no input ends its guard.
 
 use logmerge_format::InodeNumber;
 use logmerge_runtime::{HashMap, HashSet};
-use tokio::time::Instant;
+use tokio::time::{Duration, Instant};
 
 use crate::losses::{CallerProcess, REMOVAL_GUARD_DURATION};
+
+/// The guards of all inputs end this long after the first refusal on any.
+const MAX_GUARD_DURATION: Duration = Duration::from_secs(600);
 
 /// [`RecentReads`] has at least this many of the latest opens, and at most twice as many (I12).
 const MAX_GENERATION_READS: usize = 1 << 16;
@@ -50,6 +53,7 @@ pub(crate) struct LostInputs {
     inputs: HashMap<InodeNumber, Input>,
     /// The processes whose loss no commit has reported.
     owners: HashSet<CallerProcess>,
+    first_refusal_time: Option<Instant>,
 }
 
 impl LostInputs {
@@ -92,6 +96,7 @@ impl LostInputs {
     pub fn is_guarded(&self, inode: InodeNumber, caller: CallerProcess, includes_own_inputs: bool) -> bool {
         self.inputs.get(&inode).is_some_and(|input| {
             input.first_refusal_time.is_none_or(|time| time.elapsed() <= REMOVAL_GUARD_DURATION)
+                && self.first_refusal_time.is_none_or(|time| time.elapsed() <= MAX_GUARD_DURATION)
                 && self.owners.iter().any(|owner| {
                     input.is_of_session(owner.session_id)
                         && (owner.id != caller.id
@@ -104,9 +109,34 @@ impl LostInputs {
     pub fn record_refusal(&mut self, inode: InodeNumber, caller: CallerProcess) {
         if let Some(input) = self.inputs.get_mut(&inode) {
             input.first_refusal_time.get_or_insert_with(Instant::now);
+            self.first_refusal_time.get_or_insert_with(Instant::now);
             if self.owners.contains(&caller) && !input.refused_process_ids.contains(&caller.id) {
                 input.refused_process_ids.push(caller.id);
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn refusal_starts_the_timeout_of_its_input_and_the_limit_of_all() {
+        let [owner, other] = [1, 2].map(|id| CallerProcess { id, session_id: id });
+        let (inodes, mut reads, mut inputs) =
+            ([10, 11].map(InodeNumber), RecentReads::default(), LostInputs::default());
+        inodes.iter().for_each(|inode| reads.record_read(owner.session_id, *inode));
+        inputs.add_owners([owner].into_iter(), &reads);
+        tokio::time::sleep(2 * MAX_GUARD_DURATION).await;
+        inputs.record_refusal(inodes[0], other);
+        for (delay, expected) in [
+            (REMOVAL_GUARD_DURATION / 2, [true, true]),
+            (REMOVAL_GUARD_DURATION, [false, true]),
+            (MAX_GUARD_DURATION, [false, false]),
+        ] {
+            tokio::time::sleep(delay).await;
+            assert_eq!(inodes.map(|inode| inputs.is_guarded(inode, other, true)), expected);
         }
     }
 }

@@ -233,6 +233,7 @@ impl File {
             // File locks indicate such a program. Any other may go on to `msync`, and get the error there instead of `SIGBUS`.
             if error.kind() == ErrorKind::Fenced
                 || writers.iter().any(|writer| writer.status.is_used_for_locks())
+                || shared.get_kernel().is_some_and(|kernel| kernel.has_local_locks())
             {
                 for writer in &mut writers {
                     writer.status.mark_failed();

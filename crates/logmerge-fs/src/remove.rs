@@ -38,8 +38,8 @@ impl FileSystem {
             let directory = Inode::load_directory(operation, parent)?;
             let entry = Entry::load(operation, &key, LockMode::Exclusive)?;
             self.shared.losses.check_no_lost_ancestor(self)?;
-            let call = RemovalCall { source: None, removed: Some(entry.inode) };
-            if self.shared.losses.is_removal_guarded(self, call) {
+            let call = RemovalCall { key: key.clone(), source: None, removed: Some(entry.inode) };
+            if self.shared.losses.is_removal_guarded(self, &call) {
                 return Ok(Removal::Guarded(call));
             }
             check_expected_directory(operation, expected_directory, Some(entry))?;

@@ -142,8 +142,8 @@ impl FileSystem {
             }
             let removed = target.filter(|_| mode != RenameMode::Exchange).map(|target| target.inode);
             self.shared.losses.check_no_lost_ancestor(self)?;
-            let call = RemovalCall { source: Some(source.inode), removed };
-            if self.shared.losses.is_removal_guarded(self, call) {
+            let call = RemovalCall { key: source_key.clone(), source: Some(source.inode), removed };
+            if self.shared.losses.is_removal_guarded(self, &call) {
                 return Ok(Removal::Guarded(call));
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;

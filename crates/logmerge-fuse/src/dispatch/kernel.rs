@@ -53,6 +53,10 @@ impl Kernel for MountState {
         self.search_descriptors(caller_id, inodes).await
     }
 
+    fn has_local_locks(&self) -> bool {
+        self.options.local_posix_locks
+    }
+
     fn get_session_id(&self, caller_id: u32) -> Option<u32> {
         self.process_ids.get_membership(caller_id).session_id
     }

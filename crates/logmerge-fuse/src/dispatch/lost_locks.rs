@@ -14,7 +14,7 @@ use super::{Context, MountState};
 use crate::linux::process::{ThreadStatus, wait_until_exiting};
 use crate::own_mount::OwnMount;
 
-/// `_IO('L', 0xF0)`. It fails if the handle has lost a lock, and otherwise returns whether the handle has a lock owner. Only this
+/// `_IO('L', 0xF0)`. It fails if the handle has lost a lock, and otherwise returns whether it has got one since the fence. Only this
 /// process may send it.
 pub(super) const CHECK_LOCK_COMMAND: u32 = 0x4CF0;
 /// Ends a search in which reused process ids form a cycle.
@@ -36,7 +36,7 @@ impl MountState {
 
     pub(super) fn answer_lock_check(&self, handle: FileHandle, reply: ReplyIoctl) {
         match self.files.get_file(&self.file_system, handle) {
-            Ok(file) if !file.has_lost_lock() => reply.ioctl(file.has_lock_owner().into(), &[]),
+            Ok(file) if !file.has_lost_lock() => reply.ioctl(file.has_new_lock_grant().into(), &[]),
             _ => reply.error(Errno::EIO),
         }
     }

@@ -521,6 +521,7 @@ impl Filesystem for Adapter {
         let (inode, policy) = (self.to_inode(inode), self.commit_policy);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
             context.commit_for_sync_command(policy, flags).await;
+            context.caller.check_refused_rename(inode)?;
             Ok((context.names.open_directory(&context.caller, inode).await?, FopenFlags::empty()))
         });
     }
@@ -544,6 +545,7 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EAGAIN);
         }
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
+            context.commit_for_umount_command().await;
             let usage = context.caller.get_usage().await;
             context.directories.pause_events_for_unmount(context.thread_id()).await;
             usage
