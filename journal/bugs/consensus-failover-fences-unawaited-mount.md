@@ -2,7 +2,9 @@
 
 Open. A tester (a model) found it with `consensus/failover-fences-unawaited-mount`. It remains from [an earlier fix](known-k16-slow-rotation-fences-unawaited-mount.md). The mount loses its uncommitted writes, and no synced data.
 
-**Cause, from reading.** A new shard may have missed announcements of changes, so `repeat_change_requests` makes every mount recheck its open inodes. `recheck_inodes` requests their locks, which the silent client may hold.
+**Cause.** A new shard may have missed announcements of changes, so `repeat_change_requests` makes every mount recheck its open inodes. `recheck_inodes` requests their locks, which the silent client may hold.
 `Shard::build_report` counts those requests as waiters.
 
-**No fix was built.** If a recheck did not count, it could wait 18 leases for a dead client, and its mount would keep an old mode or directory path meanwhile. A recheck of the committed items without a lock might avoid both, and was not tried.
+**Failed attempt.** With an empty `queue_recheck`, the script passed 3 of 3, but `getcwd_follows_a_rename_that_its_node_missed_before_a_leader_change` did not finish in 120 s.
+
+If a recheck ran but did not count as a waiter, it could wait 18 leases for a dead client, and its mount would keep an old mode or directory path meanwhile. A recheck of the committed items without a lock might avoid both, and was not tried.
