@@ -170,7 +170,8 @@ impl Context {
     }
 
     async fn run_timers(&self, merge_request: Arc<Notify>) {
-        let mut interval = tokio::time::interval(self.environment.settings.lease / TIMER_TICKS_PER_LEASE);
+        let mut interval =
+            tokio::time::interval(self.environment.settings.get_retry_base() / TIMER_TICKS_PER_LEASE);
         interval.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         let (mut fences, mut map_changes) = (FuturesUnordered::new(), self.shards.subscribe_to_map());
         loop {
@@ -273,7 +274,7 @@ impl SessionService {
         let _exclusion = context.registration_lock.write().await;
         context.leases.lock().values().for_each(|lease| lease.lock().stop_renewals());
         while !context.leases.lock().is_empty() {
-            tokio::time::sleep(context.environment.settings.lease / TIMER_TICKS_PER_LEASE).await;
+            tokio::time::sleep(context.environment.settings.get_retry_base() / TIMER_TICKS_PER_LEASE).await;
         }
     }
 

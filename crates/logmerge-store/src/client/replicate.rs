@@ -19,7 +19,7 @@ use super::connection::StoreConnection;
 use super::{BlockClient, Placement};
 use crate::protocol::{Block, RequestError, StoreRequest, StoreResponse};
 
-/// A replica that failed is tried again after `lease / RETRY_DELAY_DIVISOR`: 200 ms by default.
+/// A replica that failed is tried again after `Settings::get_retry_base() / RETRY_DELAY_DIVISOR`: 200 ms by default.
 const RETRY_DELAY_DIVISOR: u32 = 50;
 /// A write fails when errors have ruled out a majority for this long. Waiting for a busy replica does not count.
 const WRITE_TIMEOUT_LEASES: u32 = 2;
@@ -116,7 +116,10 @@ impl BlockClient {
 
         while group.stores.len() - pending_ids.len() - failed_ids.len() < majority_count {
             if !failed_ids.is_empty() && retry_timer.is_terminated() {
-                retry_timer.set(sleep(self.get_lease() / RETRY_DELAY_DIVISOR).fuse());
+                retry_timer.set(
+                    sleep(self.0.transport.environment().settings.get_retry_base() / RETRY_DELAY_DIVISOR)
+                        .fuse(),
+                );
             }
             let needs_refresh = futures::select_biased! {
                 (store_id, result) = writes.select_next_some() => {

@@ -60,7 +60,7 @@ impl Fetcher {
             }
         }
         let mut missing_blocks = state.missing_blocks.lock();
-        let retry_time = Instant::now() + state.get_lease() / 10;
+        let retry_time = Instant::now() + state.environment.settings.get_retry_base() / 10;
         missing_blocks.finish_task(
             &task,
             &state.storage.list_intact_blocks(segment_id),

@@ -193,7 +193,7 @@ impl Reconciler {
     fn apply_segment_states(&self, map: &ClusterMap, segments: &[SegmentState]) {
         let state = &self.state;
         // A block is published once two replicas have it, so the write to this one may still be in flight.
-        let fetch_time = Instant::now() + state.get_lease() / 20;
+        let fetch_time = Instant::now() + state.environment.settings.get_retry_base() / 20;
         for segment in segments {
             let segment_id = segment.segment_id;
             state.storage.drop_blocks(segment_id, |block_index| segment.is_block_dead(block_index));
