@@ -45,18 +45,45 @@ fn count_unwritable_groups(map: &ClusterMap, reached_ids: &BTreeSet<StoreId>) ->
 /// Whether this client can write to as many placement groups as the leader considers writable.
 async fn has_store_connectivity(shared: &Shared) -> bool {
     let Ok(map) = shared.blocks.refresh_map().await else { return false };
+    // Silent stores come last, since each would take a timeout.
+    let answered_ids = find_answering_stores(shared, &map).await;
+    let mut unwritable_limit = 0;
+    if count_unwritable_groups(&map, &answered_ids) > 0 {
+        unwritable_limit = fetch_unwritable_count(shared).await.unwrap_or(0);
+    }
+    let mut store_ids = Vec::from_iter(map.store_addresses.keys().copied());
+    store_ids.sort_by_key(|id| !answered_ids.contains(id));
     let probe_store =
         |id: StoreId| async move { shared.blocks.list_blocks(id, &PROBE_SEGMENT_IDS).await.ok().map(|_| id) };
-    let store_ids = Vec::from_iter(map.store_addresses.keys().copied());
     let mut answers = stream::iter(store_ids).map(probe_store).buffer_unordered(MAX_CONCURRENT_PROBES);
     let mut reached_ids = BTreeSet::new();
     while let Some(answer) = answers.next().await {
         reached_ids.extend(answer);
-        if count_unwritable_groups(&map, &reached_ids) == 0 {
+        if count_unwritable_groups(&map, &reached_ids) <= unwritable_limit {
             return true;
         }
     }
-    let response = ServerClient::new(shared.transport.clone()).call(ServerRequest::GetStatus).await;
-    matches!(response, Ok(ServerResponse::Status(status))
-        if count_unwritable_groups(&map, &reached_ids) <= status.unwritable_groups)
+    false
+}
+
+async fn fetch_unwritable_count(shared: &Shared) -> Option<u64> {
+    match ServerClient::new(shared.transport.clone()).call(ServerRequest::GetStatus).await {
+        Ok(ServerResponse::Status(status)) => Some(status.unwritable_groups),
+        _ => None,
+    }
+}
+
+/// Returns the stores that answer a small request, as soon as they are a majority of each group, or after a quarter of a lease.
+async fn find_answering_stores(shared: &Shared, map: &ClusterMap) -> BTreeSet<StoreId> {
+    let probe_store =
+        |id: StoreId| async move { shared.blocks.list_blocks(id, &[SegmentId(0)]).await.ok().map(|_| id) };
+    let probes = stream::FuturesUnordered::from_iter(map.store_addresses.keys().copied().map(probe_store));
+    let mut answers = std::pin::pin!(probes.take_until(tokio::time::sleep(shared.settings().lease / 4)));
+    let mut answered_ids = BTreeSet::new();
+    while count_unwritable_groups(map, &answered_ids) > 0
+        && let Some(answer) = answers.next().await
+    {
+        answered_ids.extend(answer);
+    }
+    answered_ids
 }
