@@ -112,5 +112,5 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [six-hundred-machines](six-hundred-machines.md) | Long runs on 600 mounts | 40,500 files/s, with the leader near its limit | Record |
 | [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Record |
 | [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Record |
-| [cost-of-fixes](cost-of-fixes.md) | Time the corrected build beside 0.2.0 | `churn` runs at about half the rate, and shared appends at a 43rd | Current |
+| [cost-of-fixes](cost-of-fixes.md) | Time the corrected build beside 0.2.0 | `churn` runs at about half the rate, and shared appends at a 40th | Current |
 | [unfamiliar-workloads](unfamiliar-workloads.md) | Replay traces of real workflow engines | 1.1 to 2.4 times MooseFS, short of 3 | Current |

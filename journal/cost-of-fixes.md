@@ -1,7 +1,66 @@
 # What the correctness fixes cost
 
 This is every run behind [Current build](../docs/performance.md#current-build), which has the commands. None was discarded. b1c06c7 precedes the fixes in `bugs/`.
-The manual has the series of e3a899d, which replaced that of 868b5c9. The fixes after e3a899d were not measured.
+The manual has the series of 72851ee, which replaced those of e3a899d and 868b5c9. The fixes after 72851ee were not measured.
+
+## Series of 72851ee
+
+The method and the type of machine are those of [the first series](#series-of-868b5c9), on Linux 6.18.44. `private` with `--no-loop-device` and then `private` with bind mounts ran last in each round. A build's round took 115 to 119 s.
+Steal time, summed over the cores, was 18.7, 65.2 and 6.5 s for b1c06c7, and 17.5, 11.8 and 31.3 s for 72851ee: 0.2 to 1.8% of the CPU time.
+It came in bursts: about 8% in the second `churn --observers` of b1c06c7, and 2 to 4% in the first `private` and the third `shared-directory`, `pipeline` and `fsync` of 72851ee.
+
+**Every run of both builds finished, with no wrong answer and no error.**
+
+| 24 mounts, runs 1; 2; 3 | 72851ee | b1c06c7 |
+|---|---|---|
+| `private`, files/s | 6,344; 7,967; 7,448 | 28,613; 26,336; 24,927 |
+| `private` with `--no-loop-device`, files/s | 1,010; 986; 1,051 | 33,175; 35,205; 35,209 |
+| `private` with a bind mount of each mount, files/s | 1,035; 997; 1,014 | 23,388; 27,428; 26,474 |
+| `churn`, files/s | 3,749; 3,944; 3,496 | 7,650; 7,164; 6,873 |
+| `shared-directory`, files/s | 2,656; 2,826; 2,407 | 4,165; 4,013; 3,814 |
+| `pipeline`, files/s | 3,177; 3,168; 2,810 | 5,716; 5,495; 5,553 |
+| `fsync`, files/s | 2,393; 2,633; 2,513 | 4,814; 4,750; 4,679 |
+| `append`, records/s | 323; 339; 330 | 14,122; 13,070; 13,139 |
+| Snakemake replay, calls/s | 48,756; 51,084; 52,120 | 127,278; 125,180; 122,439 |
+| First lookup p99 in `churn`, ms | 12.5; 12.1; 11.2 | 10.4; 11.3; 11.9 |
+| First lookup p99 in `shared-directory`, ms | 7.7; 8.1; 8.6 | 5.8; 6.5; 6.7 |
+| First lookup p99 in `pipeline`, ms | 23.7; 27.1; 28.8 | 25.3; 25.0; 25.8 |
+
+| One mount, runs 1; 2; 3 | 72851ee | b1c06c7 |
+|---|---|---|
+| Repeated `stat` of a path of five components, µs | 297.09; 272.93; 325.95 | 3.71; 3.53; 3.55 |
+| Cached sequential 4 KiB read, µs | 27.18; 25.76; 31.39 | 1.35; 1.29; 1.36 |
+| Cached random 4 KiB read, µs | 26.93; 26.96; 34.06 | 1.61; 1.45; 1.54 |
+| Cached sequential 128 KiB reads, MiB/s | 2,329; 3,090; 2,160 | 5,852; 6,239; 6,576 |
+| Sequential write of 256 MiB with `fsync`, MiB/s | 401; 452; 373 | 467; 478; 471 |
+
+| `churn --observers` on 100 mounts, runs 1; 2; 3 | 72851ee | b1c06c7 |
+|---|---|---|
+| Files/s | 7,101; 6,583; 7,202 | 16,934; 14,862; 18,836 |
+| First lookup p99, ms | 163.6; 175.1; 144.7 | 142.6; 166.7; 123.7 |
+| Longest operation, ms | 1,812; 1,913; 1,694 | 516; 981; 642 |
+
+| Largest `max_ms` in `latencies`, runs 1; 2; 3 | 72851ee | b1c06c7 |
+|---|---|---|
+| `private` | 33; 33; 36 | 93; 85; 89 |
+| `private` with `--no-loop-device` | 31; 31; 29 | 117; 106; 98 |
+| `private` with a bind mount of each mount | 29; 28; 31 | 94; 93; 98 |
+| `churn` | 28; 50; 86 | 44; 52; 44 |
+| `shared-directory` | 80; 67; 84 | 48; 55; 53 |
+| `pipeline` | 583; 851; 818 | 428; 329; 346 |
+| `fsync` | 23; 20; 18 | 10; 12; 13 |
+| `append` | 234; 204; 225 | 43; 43; 48 |
+| Snakemake replay | 53; 109; 85 | 39; 42; 39 |
+| `churn --observers` | 2,147; 1,913; 2,735 | 805; 1,216; 835 |
+
+"Longest operation" omits `first_lookup_queued`. It was a `publish` in the last two runs of b1c06c7, and a `submit` in the other four.
+
+- Default rates on 24 mounts are 34 to 72% below those of b1c06c7, and that of `append` 97%. Their medians are within 5% of those of 868b5c9.
+- With a bind mount, a mount now commits every change. `private` then runs at 14% of the default rate, as it does with `--no-loop-device`.
+- **`churn --observers` is worse than in both earlier series.** Its rate is 0.42 of that of b1c06c7, against 0.58 at e3a899d and 0.53 at 868b5c9. Its longest operation took 1.7 to 1.9 s,
+  against 0.6 to 1.3 s and 0.5 s. The cause was not investigated.
+- The sequential write is 15% slower than at b1c06c7, and the ranges no longer overlap.
+- The rates on 24 mounts are higher than in the series of e3a899d, but so are those of the unchanged b1c06c7. That series had more steal time, so this shows no gain.
 
 ## Series of e3a899d
 
