@@ -36,7 +36,6 @@ pub struct Mount {
     _lease_task: AbortOnDropHandle<()>,
     _fifo_task: AbortOnDropHandle<()>,
     _writeback_task: AbortOnDropHandle<()>,
-    _file_limit_task: AbortOnDropHandle<()>,
     /// Keeps the mounted directory usable after its removal.
     _subdirectory: Option<Directory>,
     /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
@@ -95,15 +94,12 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     state.own_mount.cache_alias_directory();
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
-    let (fifo_state, files) = (state.clone(), state.files.clone());
+    let fifo_state = state.clone();
     Ok(Mount {
         _subdirectory: subdirectory,
         _writeback_task: AbortOnDropHandle::new(tokio::spawn(
             state.clone().commit_modified_pages_periodically(),
         )),
-        _file_limit_task: AbortOnDropHandle::new(tokio::spawn(async move {
-            files.caches.limit_active_files().await
-        })),
         _fifo_task: AbortOnDropHandle::new(tokio::spawn(async move {
             fifo_state.names.release_unused_fifos(&file_system).await
         })),

@@ -55,12 +55,8 @@ impl CachedFile {
     /// Takes the lock if the file is protected.
     pub(super) async fn admit_request(&self, access: &Access) -> Result<RequestGuard> {
         let mut admission = self.lock_state().admit_request(access, None);
-        let build_guard = |is_locked| {
-            self.set_watch_active(true);
-            RequestGuard { file: self.clone(), is_locked }
-        };
         if let Admission::Admitted { is_locked } = admission {
-            return Ok(build_guard(is_locked));
+            return Ok(RequestGuard { file: self.clone(), is_locked });
         }
         self.update_state(|state| state.waiting_request_count += 1);
         let _waiting = WaitingRequest(self);
@@ -68,7 +64,7 @@ impl CachedFile {
             loop {
                 admission = self.wait_for_admission(access, admission).await?;
                 if let Admission::Admitted { is_locked } = admission {
-                    return Ok(build_guard(is_locked));
+                    return Ok(RequestGuard { file: self.clone(), is_locked });
                 }
             }
         };

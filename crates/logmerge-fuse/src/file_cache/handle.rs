@@ -56,9 +56,6 @@ impl CacheHandle {
     pub async fn register(file: CachedFile, kind: HandleKind, opener_id: u32) -> Result<Self> {
         let mut watch = None;
         if kind.is_readable {
-            if file.watch.lock().strong_count() == 0 {
-                file.kernel().wait_for_file_limit().await;
-            }
             let mut shared_watch = file.watch.lock();
             let create_watch = || file.kernel().watchdog.watch_file(file.inode).map(Arc::new);
             let current =

@@ -17,7 +17,6 @@ mod abort;
 mod admission;
 mod append_barrier;
 mod change;
-mod file_limit;
 mod grace_period;
 mod handle;
 mod invalidation;

@@ -530,16 +530,6 @@ impl FileState {
         is_restored
     }
 
-    /// Whether every access to the file sends a request, and no admitted request can change that.
-    pub fn is_invalidated(&self) -> bool {
-        self.lock.is_none()
-            && self.release.is_none()
-            && self.request_counts == [0, 0]
-            && self.size.value() == KernelSize::Unbounded
-            && !self.has_unapplied_assignment()
-            && !self.pages.may_keep_pages()
-    }
-
     pub fn is_releasing(&self) -> bool {
         self.release.is_some()
     }

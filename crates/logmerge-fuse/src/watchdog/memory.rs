@@ -18,8 +18,6 @@ const REPLY_ERROR_COUNT: usize = 256;
 pub struct Slot {
     /// 0 if the slot is free.
     pub inode: AtomicU64,
-    /// Whether the kernel may have pages or a size that is not unbounded. The watchdog skips the file otherwise.
-    pub is_active: AtomicBool,
     /// Whether the kernel may have cached pages.
     pub has_pages: AtomicBool,
     /// Whether pages have been cached while a handle allowed a writable mapping.
@@ -81,10 +79,6 @@ impl SharedState {
         slots
             .map(|slot| (InodeNumber(slot.inode.load(Ordering::SeqCst)), slot))
             .filter(|(inode, _)| inode.0 != 0)
-    }
-
-    pub fn list_active_slots(&self) -> impl Iterator<Item = (InodeNumber, &Slot)> {
-        self.list_used_slots().filter(|(_, slot)| slot.is_active.load(Ordering::SeqCst))
     }
 
     pub fn get_lease(&self) -> Duration {

@@ -24,8 +24,8 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
+use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Release, SeqCst};
-use std::sync::atomic::{AtomicU32, AtomicUsize};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -56,7 +56,6 @@ pub struct Watchdog {
     /// See [`pin_mount_namespace`].
     namespace_descriptor: RawFd,
     free_slots: Mutex<Vec<usize>>,
-    active_slot_count: AtomicUsize,
     device: OnceLock<File>,
     /// Identifies the connection, whose number the kernel reuses after the unmount.
     abort_file: OnceLock<Option<File>>,
@@ -72,16 +71,6 @@ pub struct WatchedFile {
 }
 
 impl WatchedFile {
-    /// Sets [`memory::Slot::is_active`].
-    pub fn set_active(&self, is_active: bool) {
-        let count = &self.watchdog.active_slot_count;
-        match (self.watchdog.memory.slots[self.slot_index].is_active.swap(is_active, SeqCst), is_active) {
-            (false, true) => _ = count.fetch_add(1, SeqCst),
-            (true, false) => _ = count.fetch_sub(1, SeqCst),
-            _ => {}
-        }
-    }
-
     /// Called before the reply after which the kernel may have pages.
     pub fn mark_pages_cached(&self, is_modifiable: bool) {
         let slot = &self.watchdog.memory.slots[self.slot_index];
@@ -92,7 +81,6 @@ impl WatchedFile {
 
 impl Drop for WatchedFile {
     fn drop(&mut self) {
-        self.set_active(false);
         self.watchdog.memory.slots[self.slot_index].inode.store(0, Release);
         self.watchdog.free_slots.lock().push(self.slot_index);
     }
@@ -131,7 +119,6 @@ impl Watchdog {
             memory_file,
             namespace_descriptor,
             free_slots,
-            active_slot_count: AtomicUsize::new(0),
             device,
             abort_file,
             is_expired,
@@ -194,14 +181,7 @@ impl Watchdog {
         slot.has_pages.store(false, Release);
         slot.has_modifiable_pages.store(false, Release);
         slot.inode.store(inode.0, SeqCst);
-        let file = WatchedFile { watchdog: self.clone(), slot_index };
-        file.set_active(true);
-        Some(file)
-    }
-
-    /// The files that an expiry would invalidate.
-    pub fn count_active_files(&self) -> usize {
-        self.active_slot_count.load(SeqCst)
+        Some(WatchedFile { watchdog: self.clone(), slot_index })
     }
 
     /// Drops `future`, and returns `None`, if the lease is expired while it waits.

@@ -173,7 +173,7 @@ fn start_page_invalidation(state: &SharedState, predicate: impl Fn(&Slot) -> boo
 }
 
 fn raise_sizes(state: &SharedState) {
-    let inodes = Vec::from_iter(state.list_active_slots().map(|(inode, _)| inode));
+    let inodes = Vec::from_iter(state.list_used_slots().map(|(inode, _)| inode));
     let batches = parking_lot::Mutex::new(inodes.chunks(RAISE_BATCH_LENGTH));
     let raise_batches = || {
         for inode in std::iter::from_fn(|| batches.lock().next()).flatten() {
@@ -196,8 +196,7 @@ async fn wait_until(interval: Duration, condition: impl Fn() -> bool) {
 
 /// `mount_process` is a pidfd.
 async fn invalidate_after_expiry(state: &SharedState, expiry: Duration, mount_process: Option<&OwnedFd>) {
-    let pages =
-        start_page_invalidation(state, |slot| slot.is_active.load(SeqCst) && slot.has_pages.load(SeqCst));
+    let pages = start_page_invalidation(state, |slot| slot.has_pages.load(SeqCst));
     let grace_end = expiry + state.get_lease() / MARGINS_PER_LEASE / 2;
     tokio::select! {
         biased;
