@@ -3,4 +3,4 @@
 Open. It is what remains of [`names/overlay-link-unusable-after-name-reuse`](names-overlay-link-unusable-after-name-reuse.md). A model showed it with `names/overlay-rename-over-link-estale`.
 
 `fuse_dentry_revalidate` ignores the TTL for the target of a rename or an exclusive creation, and in a call that is repeated after `ESTALE`. That LOOKUP does not say whether it revalidates the removed dentry or the new one.
-Only root can read the caller's stack, so other users' mounts fail even without a reuse.
+Only root can read the caller's stack, so other users' mounts fail every call on the link, even without a reuse.

@@ -58,6 +58,9 @@ impl KernelNames {
         self.removed_links.record_removal(parent, name, attributes.inode);
         if self.attributes.has_upper_layer()
             && matches!(resolved, ResolvedName::File(inode) if inode == attributes.inode)
+            && Box::pin(KernelFunctions::wait_for_request_stack(caller.caller().id))
+                .await
+                .is_some_and(|stack| stack.contains_any(&[" ovl_"]))
         {
             Box::pin(self.start_ttl_update(caller, (parent, name), attributes)).await;
         }
