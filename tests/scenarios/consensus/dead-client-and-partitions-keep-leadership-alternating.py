@@ -1,0 +1,49 @@
+"""After a mount has died, the leadership alternates without end while three others each reach a different server.
+
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+The three append to one file. With --control no mount has died.
+"""
+
+import contextlib
+import mmap
+import os
+import time
+
+from fixture.isolation import run_scenario
+from fixture.network_cluster import NetworkCluster
+from fixture.processes import start_process
+
+LEASE_SECONDS, DURATION_LEASES = 1.5, 26
+append_counts = memoryview(mmap.mmap(-1, 3 * 8)).cast("q")
+
+
+def append_repeatedly(path, index):
+    while True:
+        with contextlib.suppress(OSError), open(path, "ab", buffering=0) as file:
+            file.write(b"line\n")
+            os.fsync(file.fileno())
+            append_counts[index] += 1
+        time.sleep(0.02)
+
+
+def run_test(binary, directory, is_control):
+    mount_count, settings = 3 if is_control else 4, [f"lease={int(LEASE_SECONDS * 1000)}ms"]
+    cluster = NetworkCluster(binary, directory, mount_count=mount_count, settings=settings)
+    for index in range(3):
+        start_process(append_repeatedly, cluster.get_mount_point(index) / "log", index)
+    time.sleep(2 * LEASE_SECONDS)
+    cluster.kill_nodes(cluster.mounts[3:])
+    for mount, reachable_server in zip(cluster.mounts, cluster.servers, strict=False):
+        cluster.block_traffic([mount], [server for server in cluster.servers if server != reachable_server])
+    initial_counts = append_counts.tolist()
+    time.sleep(DURATION_LEASES * LEASE_SECONDS)
+    new_counts = [count - initial for count, initial in zip(append_counts, initial_counts, strict=True)]
+    transfer_count = sum(
+        cluster.read_log(server).count("a client reaches another") for server in cluster.servers
+    )
+    print(f"expected: at most two transfers for each server in {DURATION_LEASES} leases")
+    print(f"actual:   {transfer_count=} {new_counts=}")
+    return transfer_count > 2 * len(cluster.servers)
+
+
+run_scenario(run_test, timeout=100, uses_tmpfs=True)
