@@ -11,6 +11,7 @@ import itertools
 import os
 import signal
 import sqlite3
+import sys
 import time
 from pathlib import Path
 
@@ -71,6 +72,7 @@ def run_connection(local: Path, remote: Path, log_path: Path, is_control: bool) 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     options = ["--workers=1", "--store-capacity=64MiB"]
+    options += [option for option in sys.argv if option.startswith("--mount-option=")]
     cluster = LocalCluster(binary, directory, *options, settings=["commit_interval=120s"])
     local, remote = cluster.mounts
     log_path = directory / "acknowledged"
