@@ -16,7 +16,7 @@ use super::RequestKind::{
 use super::lost_locks::CHECK_LOCK_COMMAND;
 use super::replies::*;
 use super::{Adapter, Context};
-use crate::file_cache::{WaitingChange, finish_lock_holder};
+use crate::file_cache::WaitingChange;
 use crate::files::WriteRequest;
 use crate::linux::convert::{
     from_fuse_file_type, to_attribute_changes, to_create_options, to_owner, to_posix_lock,
@@ -450,9 +450,8 @@ impl Filesystem for Adapter {
         // The kernel thread of an AIO `fsync` may be outside this process's PID namespace.
         let kind = if self.state.is_closing.load(Ordering::SeqCst) { Ordinary } else { Unrestricted };
         self.respond(kind, request, reply, send_empty, |context| async move {
-            let result = context.files.sync_file(&context.caller, handle).await;
-            finish_lock_holder(lock_holder).await;
-            result
+            let _lock_holder = lock_holder;
+            context.files.sync_file(&context.caller, handle).await
         });
     }
 
@@ -511,9 +510,8 @@ impl Filesystem for Adapter {
     ) {
         let (_, lock_holder) = self.record_inode_lock(inode);
         self.respond(Ordinary, request, reply, send_offset, |context| async move {
-            let result = context.files.seek_file(&context.caller, handle, offset, whence).await;
-            finish_lock_holder(lock_holder).await;
-            result
+            let _lock_holder = lock_holder;
+            context.files.seek_file(&context.caller, handle, offset, whence).await
         });
     }
 
@@ -572,15 +570,14 @@ impl Filesystem for Adapter {
         let (name, value) = (name.to_owned(), value.to_owned());
         let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Mutation, request, reply, send_empty, |context| async move {
+            let _lock_holder = lock_holder;
             context.names.record_xattr_name(&name);
-            let result = match logmerge_fs::AclKind::from_xattr_name(&name) {
+            match logmerge_fs::AclKind::from_xattr_name(&name) {
                 Some(kind) => {
                     context.attributes.set_acl(&context.caller, inode, kind, &value, clears_setgid).await
                 }
                 None => context.caller.set_xattr(inode, &name, &value, mode).await,
-            };
-            finish_lock_holder(lock_holder).await;
-            result
+            }
         });
     }
 
@@ -609,15 +606,14 @@ impl Filesystem for Adapter {
 
     fn removexattr(&self, request: &Request, inode: INodeNo, name: &OsStr, reply: ReplyEmpty) {
         if name == crate::file_cache::LOCK_XATTR_NAME {
-            let send_reply = || reply.error(Errno::EOPNOTSUPP);
-            return self.state.files.caches.handle_lock_request(self.to_inode(inode), send_reply);
+            self.state.files.caches.handle_lock_request(self.to_inode(inode));
+            return reply.error(Errno::EOPNOTSUPP);
         }
         let name = name.to_owned();
         let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Mutation, request, reply, send_empty, |context| async move {
-            let result = context.attributes.remove_xattr(&context.caller, inode, &name).await;
-            finish_lock_holder(lock_holder).await;
-            result
+            let _lock_holder = lock_holder;
+            context.attributes.remove_xattr(&context.caller, inode, &name).await
         });
     }
 

@@ -57,7 +57,7 @@ impl Drop for FileChange {
 }
 
 /// Counts a request in [`FileState::waiting_change_count`].
-pub struct WaitingChange(pub(super) CachedFile);
+pub struct WaitingChange(CachedFile);
 
 impl Drop for WaitingChange {
     fn drop(&mut self) {
@@ -145,31 +145,20 @@ impl CachedFile {
         if kind == ChangeKind::Allocation {
             self.update_state(|state| state.has_buffered_write = false);
         }
-        Ok(self.start_admitted_change(request, kind, thread_id, release_timeout_count).await)
-    }
-
-    async fn start_admitted_change(
-        &self,
-        request: RequestGuard,
-        kind: ChangeKind,
-        thread_id: u32,
-        release_timeout_count: u64,
-    ) -> FileChange {
-        let is_buffered = matches!(kind, ChangeKind::Buffered(_));
         // A restoring thread may be waiting for the page that a buffered write has locked.
         let started = self.lock_state().try_start_change(is_buffered);
         let release_count = match started {
             Some(release_count) => release_count,
             None => Box::pin(self.start_after_restoration(&kind)).await,
         };
-        FileChange {
+        Ok(FileChange {
             request,
             kind,
             thread_id,
             release_count,
             release_timeout_count,
             is_inconsistent: is_buffered,
-        }
+        })
     }
 
     async fn start_after_restoration(&self, kind: &ChangeKind) -> u64 {
@@ -370,50 +359,6 @@ impl FileChange {
         if has_position && !is_exact {
             file.schedule_assignment(self.thread_id);
         }
-    }
-
-    /// Called after [`Self::finish_write`]. Replaces an unbounded size if that would make the next append exceed its limit.
-    pub async fn bound_size(self, kernel_bytes: Range<u64>) -> Result<Self> {
-        let (file, thread_id, timeout_count) =
-            (self.file().clone(), self.thread_id, self.release_timeout_count);
-        let is_needed =
-            self.kind == ChangeKind::Direct && self.request.is_locked && file.needs_bounded_size();
-        if !is_needed || is_unbounded_offset(kernel_bytes.start) {
-            return Ok(self);
-        }
-        let restore_size = async {
-            let _waiting = file.clone().record_lock_holder();
-            drop(self);
-            let access = Access::Lock(LockMode::Exclusive);
-            let request = match file.admit_with_true_size(thread_id, Some(&access)).await {
-                Ok(request) => request,
-                Err(_) => file.admit_request(&access).await?,
-            };
-            let mut change =
-                file.start_admitted_change(request, ChangeKind::Direct, thread_id, timeout_count).await;
-            let mut effect = ReplyEffect::Extension;
-            // The reply raises the kernel's size past the end of a file that another node has truncated.
-            if file
-                .lock_state()
-                .size
-                .get_known_bytes()
-                .is_some_and(|size_bytes| size_bytes < kernel_bytes.end)
-            {
-                let invalidation = file.start_invalidation(WHOLE_FILE, |_| true).await;
-                invalidation.drop_pages().await;
-                file.wait_for_users().await;
-                let mut state = file.lock_state();
-                if state.size.get_known_bytes().is_some() {
-                    state.size.set_value(KernelSize::AtMost(kernel_bytes.end));
-                }
-                effect = ReplyEffect::DisplacedExtension { was_unbounded: false };
-            }
-            change.record_reply(&mut file.lock_state(), effect, kernel_bytes.end);
-            // The next request of a long append continues at the kernel's offset.
-            file.lock_state().size.add_earlier_size(kernel_bytes.end);
-            Ok(change)
-        };
-        Box::pin(restore_size).await
     }
 
     /// Called last for a FALLOCATE after which the size is at least `min_bytes`.

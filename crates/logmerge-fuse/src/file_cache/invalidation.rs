@@ -141,9 +141,6 @@ impl CachedFile {
                 self.list_padding_readers().await;
                 _permit = permits.acquire().await;
             }
-            if self.lock_state().size.value() != KernelSize::Unbounded {
-                self.block_appends().await;
-            }
             invalidation.make_size_unbounded().await;
             if self.lock_state().has_ambiguous_direct_writes() {
                 let kernel = self.kernel();

@@ -49,11 +49,6 @@ pub fn get_reopening_path(descriptor: BorrowedFd<'_>) -> String {
     format!("/proc/thread-self/fd/{}", descriptor.as_raw_fd())
 }
 
-/// Holds the inode's kernel lock until a REMOVEXATTR of [`LOCK_XATTR_NAME`] is answered.
-pub fn send_lock_request(descriptor: BorrowedFd<'_>) {
-    let _ = rustix::fs::removexattr(get_reopening_path(descriptor), LOCK_XATTR_NAME);
-}
-
 /// Calls `function` on a thread that may block.
 pub async fn run_blocking(function: impl FnOnce() + Send + 'static) {
     // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
@@ -109,7 +104,7 @@ impl KernelAccess {
     /// Sends a REMOVEXATTR of [`LOCK_XATTR_NAME`], which shows that the earlier holders of the inode's kernel lock have left.
     pub async fn lock_and_unlock_inode(&self, inode: InodeNumber) -> io::Result<()> {
         let remove_xattr = |descriptor: BorrowedFd<'_>| {
-            send_lock_request(descriptor);
+            let _ = rustix::fs::removexattr(get_reopening_path(descriptor), LOCK_XATTR_NAME);
             Ok(0)
         };
         self.own_mount

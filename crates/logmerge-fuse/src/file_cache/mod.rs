@@ -15,7 +15,6 @@
 
 mod abort;
 mod admission;
-mod append_barrier;
 mod change;
 mod grace_period;
 mod handle;
@@ -47,8 +46,6 @@ use tokio::time::timeout;
 
 pub use self::abort::{delay_abort, run_until_aborted};
 pub use self::admission::RequestGuard;
-use self::append_barrier::block_appends_in_outage;
-pub use self::append_barrier::finish_lock_holder;
 pub use self::change::{ChangeKind, FileChange, WaitingChange, may_be_split_write};
 pub use self::handle::CacheHandle;
 use self::kernel::KernelAccess;
@@ -184,11 +181,9 @@ impl FileCaches {
     }
 
     /// Called for a REMOVEXATTR of [`LOCK_XATTR_NAME`].
-    pub fn handle_lock_request(&self, inode: InodeNumber, reply: impl FnOnce() + Send + 'static) {
-        let Some(file) = self.table.find_file(inode) else { return reply() };
-        file.lock_state().size.clear_earlier_sizes();
+    pub fn handle_lock_request(&self, inode: InodeNumber) {
+        self.table.find_file(inode).inspect(|file| file.lock_state().size.clear_earlier_sizes());
         self.confirm_earlier_requests(inode);
-        file.answer_lock_request(Box::new(reply));
     }
 
     /// Returns when the kernel has applied each SETATTR and LINK reply for `inode` that was prepared before the call.
@@ -218,20 +213,16 @@ impl FileCaches {
         }
     }
 
-    /// Called at the start and after the end of an outage, so that later appends get their true positions.
+    /// Called after an outage, so that later appends get their true positions.
     pub async fn restore_writable_files(&self) {
         let mut files = self.table.list_files();
         files.retain(|file| file.update_state(|state| state.is_protected() && state.handles().writable > 0));
-        if !files.is_empty() && self.kernel.watchdog.memory.has_expired() {
-            block_appends_in_outage(&self.kernel, &files).await;
-        }
         visit_files(files, |file| async move { drop(file.admit_with_true_size(0, None).await) }).await
     }
 
     /// Called before the client closes. Makes every later access to a file that is still open fail.
     pub async fn invalidate_open_files(&self) {
         self.kernel.is_closing.store(true, Ordering::SeqCst);
-        self.table.list_files().iter().for_each(CachedFile::unblock_appends);
         self.release_files(self.table.list_files(), None).await
     }
 }

@@ -9,7 +9,6 @@ use logmerge_runtime::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::append_barrier::AppendBarrier;
 use super::grace_period::FileUsers;
 use super::kernel::KernelAccess;
 use super::padding_readers::PaddedPage;
@@ -92,7 +91,6 @@ impl FileTable {
                 state_changed: Notify::new(),
                 watch: Mutex::default(),
                 users: FileUsers::default(),
-                append_barrier: Mutex::default(),
                 padded_page: Mutex::default(),
                 next_assignment_time: Mutex::default(),
             })
@@ -136,7 +134,6 @@ pub struct SharedFile {
     /// Shared by the readable handles.
     pub(super) watch: Mutex<Weak<WatchedFile>>,
     pub(super) users: FileUsers,
-    pub(super) append_barrier: Mutex<AppendBarrier>,
     pub(super) padded_page: Mutex<Option<PaddedPage>>,
     pub(super) next_assignment_time: Mutex<Option<Instant>>,
 }

@@ -82,9 +82,6 @@ impl OpenFiles {
             file.record_page_read();
         }
         let cache = CacheHandle::register(cached_file, kind, opener_id).await?;
-        if is_appending && is_writable {
-            cache.file.record_appender(opener_id);
-        }
         let keeps_pages = cache.finish_open(attributes.size_bytes).await?;
         if kind.is_readable {
             cache.wait_for_running_resize(&file, opener_id).await?;

@@ -10,9 +10,7 @@ use logmerge_fs::{FileSystem, InodeNumber};
 use procfs::process::Process;
 use rustix::fs::CWD;
 
-use crate::linux::process::{
-    KernelFunctions, ReadArguments, SystemCall, ThreadStatistics, WriteArguments, read_descriptor_field,
-};
+use crate::linux::process::{KernelFunctions, ReadArguments, SystemCall, ThreadStatistics, WriteArguments};
 use crate::own_mount::{identify_file, run_without_descriptors};
 use crate::watchdog::Watchdog;
 
@@ -65,10 +63,16 @@ impl Sender {
         identify_file(CWD, format!("/proc/{}/fd/{descriptor}", self.thread_id)) == Some(self.file_identity)
     }
 
+    /// Returns a field of `/proc/TID/fdinfo`.
+    fn read_descriptor_field(self, descriptor: u32, name: &str) -> Option<String> {
+        let text = std::fs::read_to_string(format!("/proc/{}/fdinfo/{descriptor}", self.thread_id)).ok()?;
+        text.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().to_owned()))
+    }
+
     /// Whether a transfer through `descriptor` may reach the file with the same buffers and offset.
     fn may_transfer_through(self, descriptor: u32) -> bool {
         let is_on_overlay = || {
-            let mount_id: i32 = read_descriptor_field(self.thread_id, descriptor, "mnt_id:")?.parse().ok()?;
+            let mount_id: i32 = self.read_descriptor_field(descriptor, "mnt_id:")?.parse().ok()?;
             let mounts = Process::new(self.thread_id as i32).ok()?.mountinfo().ok()?;
             Some(mounts.iter().any(|mount| mount.mnt_id == mount_id && mount.fs_type == "overlay"))
         };
@@ -100,7 +104,7 @@ impl Sender {
     /// Returns `None` unless `read` includes the `length` bytes at `offset`.
     fn locate_in_read(self, read: ReadArguments, offset: u64, length: u64) -> Option<Vec<Range<u64>>> {
         // The file position changes only at the end of the call.
-        let read_position = || read_descriptor_field(self.thread_id, read.descriptor, "pos:")?.parse().ok();
+        let read_position = || self.read_descriptor_field(read.descriptor, "pos:")?.parse().ok();
         let mut buffer_offset = read.offset.or_else(read_position).filter(|start| *start <= offset)?;
         let mut ranges = Vec::new();
         for [address, buffer_bytes] in read.buffers.list_buffers(self.thread_id)? {

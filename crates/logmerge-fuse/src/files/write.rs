@@ -126,8 +126,8 @@ impl OpenFiles {
         }
         commit_request_changes(file_system).await?;
         drop(commit);
-        change.finish_write(bytes.clone(), true_offset, request.has_flag(libc::O_APPEND)).await;
-        change.bound_size(bytes).await
+        change.finish_write(bytes, true_offset, request.has_flag(libc::O_APPEND)).await;
+        Ok(change)
     }
 
     /// Returns the position of a WRITE that may be an append. `is_outdated` is set if its offset is known not to be the true size.

@@ -132,12 +132,6 @@ pub fn is_creating_name(thread_id: u32) -> bool {
 
 /// The thread's `RLIMIT_FSIZE`, if that is finite.
 pub fn read_file_size_limit(thread_id: u32) -> Option<u64> {
-    let mut limit = libc::rlimit { rlim_cur: 0, rlim_max: 0 };
-    // SAFETY: the pointer is to a valid value.
-    if unsafe { libc::prlimit(thread_id as i32, libc::RLIMIT_FSIZE, std::ptr::null(), &mut limit) } == 0 {
-        return (limit.rlim_cur != libc::RLIM_INFINITY && thread_id != 0).then_some(limit.rlim_cur);
-    }
-    // This is slower, and needs no privileges.
     let limits = read_thread_file(thread_id, "limits");
     limits.split_once("Max file size")?.1.split_whitespace().next()?.parse().ok()
 }
@@ -149,23 +143,15 @@ pub fn send_thread_signal(thread_id: u32, signal: i32) {
     }
 }
 
-/// Returns a field of `/proc/TID/fdinfo`.
-pub fn read_descriptor_field(thread_id: u32, descriptor: u32, name: &str) -> Option<String> {
-    let text = read_thread_file(thread_id, &format!("fdinfo/{descriptor}"));
-    text.lines().find_map(|line| Some(line.strip_prefix(name)?.trim().to_owned()))
-}
-
-/// Includes a thread that has a fatal signal.
-pub fn is_exiting(thread_id: u32) -> bool {
-    ThreadStatus::read(thread_id).has_fatal_signal()
-        || ThreadStatistics::read(thread_id).has_flag(libc::PF_EXITING)
-}
-
 /// Probes at each `interval` until the thread is exiting or has a fatal signal. An exiting thread sends no INTERRUPT.
 pub async fn wait_until_exiting(thread_id: u32, interval: Duration) {
+    let is_exiting = move || {
+        ThreadStatus::read(thread_id).has_fatal_signal()
+            || ThreadStatistics::read(thread_id).has_flag(libc::PF_EXITING)
+    };
     loop {
         tokio::time::sleep(interval).await;
-        if tokio::task::spawn_blocking(move || is_exiting(thread_id)).await.unwrap_or(false) {
+        if tokio::task::spawn_blocking(is_exiting).await.unwrap_or(false) {
             return;
         }
     }
