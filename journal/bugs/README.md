@@ -12,17 +12,25 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The fuzzers never applied a Raft command](checks-raft-commands-never-applied.md) |  |
 | [Hangs, growth and errors that were seen once](checks-unconfirmed-leads.md) |  |
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
+| [An append ended the overwrite guard of a lost copy's input](clients-append-ends-overwrite-guard.md) | `clients/append-ends-overwrite-guard` |
+| [A process truncated a log after its append and its copy were lost](clients-appended-input-is-truncated.md) | `clients/appended-input-is-truncated` |
 | [On a mount without `fuseblk`, calls succeeded that nothing could commit](clients-calls-succeed-before-fence.md) | `clients/calls-succeed-before-fence` |
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
 | [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
+| [A crash leaves a part of a `writev` committed](clients-crash-commits-partial-writev.md) | `clients/crash-commits-partial-writev` |
+| [A descendant of a process that lost a lock fails other processes' mappings](clients-descendant-fails-unrelated-mapping.md) | `clients/descendant-fails-unrelated-mapping` |
 | [SQLite in WAL mode still lost acknowledged transactions after a refused writeback](clients-failed-connection-keeps-old-wal-index.md) | `clients/failed-connection-keeps-old-wal-index` |
+| [A failed lock request ended the guard of a lock holder's child](clients-failed-lock-request-ends-descendant-guard.md) | `clients/failed-lock-request-ends-descendant-guard` |
 | [`F_SETLEASE` excludes no other node](clients-file-lease-ignores-other-nodes.md) | `clients/file-lease-ignores-other-nodes` |
 | [`flock` and `close` succeeded on a file whose creation was lost](clients-flock-succeeds-on-lost-file.md) | `clients/flock-succeeds-on-lost-file` |
 | [After a fence, `git commit` exited 0 and corrupted its repository](clients-git-corrupt-after-fence.md) | `clients/git-corrupt-after-fence` |
 | [After a fence, an idle process made new SQLite WAL connections lose transactions](clients-idle-connection-corrupts-sqlite-wal.md) | `clients/idle-connection-corrupts-sqlite-wal` |
+| [An idle descriptor that has lost a lock fails other processes' stores through mappings](clients-idle-lost-lock-fails-other-mappings.md) | `clients/idle-lost-lock-fails-other-mappings` |
 | [An idle descriptor that had lost a lock made other processes' mappings revert silently](clients-idle-lost-lock-reverts-other-mappings.md) | `clients/idle-lost-lock-reverts-other-mappings` |
+| [The guard of a lost change's inputs had no end](clients-input-guard-never-expires.md) | `clients/input-guard-never-expires` |
 | [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
+| [`link` published a file that had lost its writes, which corrupted a git repository](clients-link-publishes-truncated-git-object.md) | `clients/link-publishes-truncated-git-object` |
 | [A direct read on the writer's node sees part of a `writev`](clients-local-read-sees-partial-writev.md) | `clients/local-read-sees-partial-writev` |
 | [`F_GETLK` got a lock's holder fenced](clients-lock-query-fences-holder.md) | `clients/lock-query-fences-holder` |
 | [A waiting lock upgrade succeeded after a fence had ended its read lock](clients-lock-upgrade-succeeds-after-fence.md) | `clients/lock-upgrade-succeeds-after-fence` |
@@ -30,28 +38,39 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a fence, the command of `flock` overwrites the new holder's data](clients-lost-flock-command-overwrites.md) | `clients/lost-flock-command-overwrites` |
 | [After a fence, stores through a mapping overwrote the next lock holder's data](clients-lost-flock-mapped-store-overwrites.md) | `clients/lost-flock-mapped-store-overwrites` |
 | [After a fence, an orphan wrote on under a lost `flock` lock](clients-lost-flock-other-holders-overwrite.md) | `clients/lost-flock-other-holders-overwrite` |
+| [After a fence, a lock holder's child without the descriptor overwrote the next holder's data](clients-lost-lock-child-overwrites.md) | `clients/lost-lock-child-overwrites` |
 | [A process that had lost its lock overwrote synced data through a mapping](clients-lost-lock-mapped-store-overwrites.md) | `clients/lost-lock-mapped-store-overwrites` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
+| [A reader that had lost its shared lock read a later version](clients-lost-lock-reads-new-version.md) | `clients/lost-lock-reads-new-version` |
 | [After a fence, a child with an inherited `F_OFD_SETLK` lock overwrote the next holder's data](clients-lost-ofd-lock-overwrites.md) | `clients/lost-ofd-lock-overwrites` |
+| [After a fence, `mv` still removed empty directories, FIFOs and second links](clients-mv-removes-directories-and-links.md) | `clients/mv-removes-directories-and-links` |
+| [One `mv` between two bind mounts deleted synced sources whose copies a fence had lost](clients-mv-removes-sources-of-lost-copies.md) | `clients/mv-removes-sources-of-lost-copies` |
 | [One mapping slowed every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
-| [A reader's `open` on the writer's node exposes a part of a `writev`](clients-open-exposes-partial-writev.md) | `clients/open-exposes-partial-writev` |
-| [An unrelated call ends the removal guard if `cp` and `rm` are in different sessions](clients-other-session-expires-removal-guard.md) | `clients/other-session-expires-removal-guard` |
-| [The overwrite guard refuses files that another node created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
+| [A reader's `open` on the writer's node exposed a part of a `writev`](clients-open-exposes-partial-writev.md) | `clients/open-exposes-partial-writev` |
+| [An unrelated call ended the removal guard if `cp` and `rm` were in different sessions](clients-other-session-expires-removal-guard.md) | `clients/other-session-expires-removal-guard` |
+| [The overwrite guard refused files that another node had created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
-| [A slow commit lets a read see a part of a `writev`](clients-slow-commit-exposes-partial-writev.md) | `clients/slow-commit-exposes-partial-writev` |
+| [A process that had handled a refused removal got a second error from its next rename](clients-repeated-removal-is-followed-by-second-error.md) | `clients/repeated-removal-is-followed-by-second-error` |
+| [`shutil.move` of a directory published a truncated file after a fence](clients-shutil-move-publishes-lost-directory.md) | `clients/shutil-move-publishes-lost-directory` |
+| [`shutil.move` published a truncated output after a fence](clients-shutil-move-publishes-lost-output.md) | `clients/shutil-move-publishes-lost-output` |
+| [A slow commit let a read see a part of a `writev`](clients-slow-commit-exposes-partial-writev.md) | `clients/slow-commit-exposes-partial-writev` |
 | [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
 | [A fence undid an acknowledged SQLite transaction](clients-sqlite-loses-transaction-in-fence.md) | `clients/sqlite-loses-transaction-in-fence` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
+| [A dead mount keeps the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
+| [Dead clients kept the leadership alternating between two partitioned ones](consensus-dead-clients-keep-leadership-alternating.md) | `consensus/dead-clients-keep-leadership-alternating` |
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
 | [A leadership transfer that could not succeed fenced every mount](consensus-failed-transfer-fences-idle-mounts.md) | `consensus/failed-transfer-fences-idle-mounts` |
 | [A leader change restarts the wait for a dead client](consensus-failover-extends-wait-for-dead-client.md) | `consensus/failover-extends-wait-for-dead-client` |
+| [A failover fences a cut-off mount that no call waits for](consensus-failover-fences-unawaited-mount.md) | `consensus/failover-fences-unawaited-mount` |
 | [One hung disk on the leader stopped the cluster](consensus-hung-log-disk-stops-cluster.md) | `consensus/hung-log-disk-stops-cluster` |
 | [A commit record over 128 MiB would end the term of every leader](consensus-large-commit-ends-term.md) |  |
+| [A Raft entry that was slow to transmit was resent without end](consensus-large-removal-stops-cluster.md) | `consensus/large-removal-stops-cluster` |
 | [A late MKNOD reply discarded a synced store](consensus-late-mknod-reply-resets-size.md) | `consensus/late-mknod-reply-resets-size` |
 | [A leader that could not connect to the stores kept leading](consensus-leader-cannot-connect-to-stores.md) | `consensus/leader-cannot-connect-to-stores` |
 | [Leadership transfers for partitioned clients postponed the fence of a dead client](consensus-leader-transfers-postpone-fence.md) | `consensus/leader-transfers-postpone-fence` |
@@ -61,12 +80,17 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A leader to which no store could connect kept leading](consensus-leader-without-store-reports-keeps-leading.md) | `consensus/leader-without-store-reports-keeps-leading` |
 | [Two servers without store reports passed the leadership back and forth](consensus-leadership-alternates-without-store-reports.md) | `consensus/leadership-alternates-without-store-reports` |
 | [A mount that outlives the restore of a snapshot returns other files' bytes](consensus-mount-outlives-snapshot-restore.md) | `consensus/mount-outlives-snapshot-restore` |
-| [After a restart of all servers, stores that cannot connect to them refuse every write](consensus-new-generation-blocks-stores-without-reports.md) | `consensus/new-generation-blocks-stores-without-reports` |
-| [A new leader fences a mount that reaches only the other servers](consensus-new-leader-fences-partitioned-mount.md) | `consensus/new-leader-fences-partitioned-mount` |
+| [A mount whose large packets were dropped blocked the others after each fence](consensus-mtu-black-hole-blocks-others-repeatedly.md) | `consensus/mtu-black-hole-blocks-others-repeatedly` |
+| [The wait for a mount whose large packets are dropped can exceed 1.9 leases](consensus-mtu-black-hole-extends-wait.md) | `consensus/mtu-black-hole-extends-wait` |
+| [After a restart of all servers, stores that could not connect to them refused every write](consensus-new-generation-blocks-stores-without-reports.md) | `consensus/new-generation-blocks-stores-without-reports` |
+| [A new leader fenced a mount that reached only the other servers](consensus-new-leader-fences-partitioned-mount.md) | `consensus/new-leader-fences-partitioned-mount` |
 | [A new leader that no client reached fenced every mount](consensus-new-leader-without-clients-fences-mounts.md) | `consensus/new-leader-without-clients-fences-mounts` |
 | [A server on a copy that lacked only a merge served an unreadable file system](consensus-old-disk-lacks-only-merge.md) | `consensus/old-disk-lacks-only-merge` |
 | [One follower's overwritten Raft segment destroyed committed data on every store](consensus-raft-log-hole-loses-commits.md) | `consensus/raft-log-hole-loses-commits` |
 | [A handover during the start of a reservation aborted the shard's host](consensus-reservation-assertion-aborts-shard-server.md) | `consensus/reservation-assertion-aborts-shard-server` |
+| [Silent stores delayed a fenced mount's rejoin](consensus-silent-stores-delay-rejoin.md) | `consensus/silent-stores-delay-rejoin` |
+| [A fenced mount on a slow link never rejoined](consensus-slow-mount-never-rejoins.md) |  |
+| [On a slow uplink, a large commit record was sent again forever](consensus-slow-uplink-commit-never-finishes.md) |  |
 | [One flipped bit hid a whole zone whose header was lost](damaged-checksum-voids-headerless-zone.md) |  |
 | [A store that missed a restore was admitted after a later rollback](diverged-store-admitted-after-rollback.md) |  |
 | [An emptied store confirmed the log of servers on old disks](empty-witness-verifies-old-disks.md) |  |
@@ -81,29 +105,32 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [fgetxattr returned an old ACL after a remote change and its commit](history-fgetxattr-returns-old-acl.md) | `history/fgetxattr-returns-old-acl` |
 | [After `umount -f`, mappings and `sendfile` return old data](history-forced-umount-keeps-old-data.md) | `history/forced-umount-keeps-old-data` |
 | [After `umount -f`, a page that is mapped twice keeps old data](history-forced-umount-keeps-shared-page.md) | `history/forced-umount-keeps-shared-page` |
-| [After `umount -f`, a mapping without a descriptor returns old data](history-forced-umount-keeps-unfaulted-pages.md) | `history/forced-umount-keeps-unfaulted-pages` |
+| [After `umount -f`, a mapping without a descriptor returned old data](history-forced-umount-keeps-unfaulted-pages.md) | `history/forced-umount-keeps-unfaulted-pages` |
 | [`open` took three leases after a truncation and the last close](history-open-stalls-three-leases.md) | `history/open-stalls-three-leases` |
 | [Two racing renames of one file both succeeded](history-racing-renames-both-succeed.md) | `history/racing-renames-both-succeed` |
+| [`sendfile` after `open` missed an append that `stat` had shown](history-sendfile-after-open-misses-append.md) | `history/sendfile-after-open-misses-append` |
 | [`sendfile` missed a running change that `pread` had returned](history-sendfile-misses-running-change.md) | `history/sendfile-misses-running-change` |
 | [A store with a hung disk was briefly shown as down](hung-disk-shown-as-down.md) |  |
 | [After a clock jump, all file times stayed in the future](known-k10-file-times-stay-in-future.md) | `known/k10-file-times-stay-in-future` |
 | [`sync -f` and `umount` succeeded without a commit](known-k12-syncfs-and-umount-commit-nothing.md) | `known/k12-syncfs-and-umount-commit-nothing` |
-| [`syncfs(2)` and `umount2(2)` succeed without a commit on some mounts](known-k12-system-calls-commit-nothing.md) | `known/k12-system-calls-commit-nothing` |
+| [`syncfs(2)` and `umount2(2)` succeeded without a commit on some mounts](known-k12-system-calls-commit-nothing.md) | `known/k12-system-calls-commit-nothing` |
 | [After a fence, `cp a b && rm a` lost both files](known-k13-copy-then-remove-loses-both.md) | `known/k13-copy-then-remove-loses-both` |
 | [After a fence, another node removes the input of a lost copy](known-k13-other-node-removes-input.md) | `known/k13-other-node-removes-input` |
 | [After a fence, another login session removed the input of a lost copy](known-k13-other-session-removes-input.md) | `known/k13-other-session-removes-input` |
+| [After a fence, a process truncated the input of its own lost copy](known-k13-process-overwrites-own-input.md) | `known/k13-process-overwrites-own-input` |
 | [Servers on old disk copies served old data while the stores were down](known-k14-old-servers-serve-without-stores.md) | `known/k14-old-servers-serve-without-stores` |
 | [A second recovery asked for no confirmation and lost a synced file](known-k14-two-recoveries-lose-commits.md) | `known/k14-two-recoveries-lose-commits` |
 | [Servers on a recent disk copy lost acknowledged commits and reported health](known-k14-young-disk-copy-undetected.md) | `known/k14-young-disk-copy-undetected` |
 | [After a rollback on a slow clock, a running mount could never commit](known-k15-rollback-with-slow-clock.md) | `known/k15-rollback-with-slow-clock` |
 | [Writes after a rollback destroyed files that were still recoverable](known-k15-write-after-rollback-destroys-files.md) | `known/k15-write-after-rollback-destroys-files` |
 | [A client was fenced if a store request was queued for 30 leases](known-k16-queued-store-request-fences-client.md) |  |
-| [A mount that gets its new credentials late is fenced](known-k16-slow-rotation-fences-mount.md) | `known/k16-slow-rotation-fences-mount` |
+| [A mount that gets its new credentials late is fenced if another one waits for it](known-k16-slow-rotation-fences-mount.md) | `known/k16-slow-rotation-fences-mount` |
+| [A new leader fenced a silent client that nobody waited for](known-k16-slow-rotation-fences-unawaited-mount.md) | `known/k16-slow-rotation-fences-unawaited-mount` |
 | [The watchdog kills a mount that a debugger or a cgroup freezer has stopped](known-k16-watchdog-kills-traced-mount.md) | `known/k16-watchdog-kills-traced-mount` |
 | [The item count was not checked for a replanned round with intermediate trees](known-k17-replanned-round-is-not-counted.md) |  |
 | [A replaced ACL granted access after a delayed GETATTR](known-k19-old-acl-after-delayed-getattr.md) | `known/k19-old-acl-after-delayed-getattr` |
 | [A cached read through a passed descriptor returned zeros past the old end](known-k2-passed-descriptor-reads-zeros.md) | `known/k2-passed-descriptor-reads-zeros` |
-| [`sendfile` through a passed descriptor can return zeros past the old end](known-k2-passed-descriptor-sends-zeros.md) | `known/k2-passed-descriptor-sends-zeros` |
+| [`sendfile` through a passed descriptor returned zeros past the old end](known-k2-passed-descriptor-sends-zeros.md) | `known/k2-passed-descriptor-sends-zeros` |
 | [A permission refresh that timed out was never repeated](known-k20-permission-refresh-gives-up.md) |  |
 | [A client that could not reach a shard host waited without limit](known-k22-one-client-cannot-reach-shard-host.md) | `known/k22-one-client-cannot-reach-shard-host` |
 | [A client that was cut off from the stores had no deadline](known-k23-stuck-client-blocks-during-partial-outage.md) | `known/k23-stuck-client-blocks-during-partial-outage` |
@@ -113,17 +140,18 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A block with a bad sector on every replica blocked its reader](known-k27-unreadable-block-blocks-reader.md) | `known/k27-unreadable-block-blocks-reader` |
 | [With only library clients, nothing merged](known-k29-library-clients-never-merge.md) | `known/k29-library-clients-never-merge` |
 | [A delayed `lseek(SEEK_END)` returned a size near 2^63](known-k3-delayed-lseek-returns-unbounded-size.md) | `known/k3-delayed-lseek-returns-unbounded-size` |
+| [The leader's memory grew under hand-offs](known-k31-leader-memory-grows.md) |  |
 | [A read of the last page fails once after the mount was paused](known-k33-last-page-read-fails-after-pause.md) | `known/k33-last-page-read-fails-after-pause` |
 | [A mapping on a covered or detached mount raised `SIGBUS` after another node's write](known-k36-detached-mount-raises-sigbus.md) | `known/k36-detached-mount-raises-sigbus` |
 | [The last page of a mapping on a covered or detached mount raises `SIGBUS`](known-k36-last-page-raises-sigbus.md) | `known/k36-last-page-raises-sigbus` |
 | [A write through `io_uring` at the old end of a file fails with `EINTR`](known-k37-io-uring-write-fails-with-eintr.md) | `known/k37-io-uring-write-fails-with-eintr` |
 | [`fflush` failed with `EINTR` and dropped a line](known-k37-stdio-write-fails-with-eintr.md) | `known/k37-stdio-write-fails-with-eintr` |
-| [An append under a finite `RLIMIT_FSIZE` gets `SIGXFSZ` in an outage](known-k38-append-gets-sigxfsz.md) | `known/k38-append-gets-sigxfsz` |
+| [An append under a finite `RLIMIT_FSIZE` gets `SIGXFSZ` in an outage or after another node's change](known-k38-append-gets-sigxfsz.md) | `known/k38-append-gets-sigxfsz` |
 | [One segment filled a small store, and caused an early `ENOSPC`](known-k39-small-store-causes-early-enospc.md) | `known/k39-small-store-causes-early-enospc` |
 | [The append of a killed process followed a rewrite of its file](known-k4-killed-append-follows-rewrite.md) | `known/k4-killed-append-follows-rewrite` |
-| [`status` does not show a client that cannot reach one store](known-k40-status-misses-client-without-store.md) | `known/k40-status-misses-client-without-store` |
+| [`status` did not show a client that could not reach one store](known-k40-status-misses-client-without-store.md) | `known/k40-status-misses-client-without-store` |
 | [`getcwd` and `..` missed a rename on a covered mount, and after a fence](known-k5-getcwd-and-parent-are-old.md) | `known/k5-getcwd-and-parent-are-old` |
-| [With many open files, the watchdog finished after the fence](known-k9-late-watchdog-false-end-of-file.md) | `known/k9-late-watchdog-false-end-of-file` |
+| [With many open files, the watchdog finishes after the fence](known-k9-late-watchdog-false-end-of-file.md) | `known/k9-late-watchdog-false-end-of-file` |
 | [The library's `commit` succeeded after `close`](library-commit-after-close.md) |  |
 | [The library's `remove_file("g/.")` deleted the file `g`](library-path-suffix-ignored.md) |  |
 | [Repeated non-blocking lock attempts fenced a holder that was cut off from the stores](lock-polling-fences-holder.md) |  |
@@ -143,15 +171,18 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A stuck client has no deadline during a store outage](locks-stuck-client-has-no-deadline-during-outage.md) | `locks/stuck-client-has-no-deadline-during-outage` |
 | [Shards stayed on an unreachable host once a third of the hosts were excluded](locks-two-unreachable-hosts-block-forever.md) | `locks/two-unreachable-hosts-block-forever` |
 | [An unreachable host kept its shards for three leases while most clients were idle](locks-unreachable-host-with-idle-clients.md) | `locks/unreachable-host-with-idle-clients` |
-| [`access` uses an old mode on an inode that its mount cannot refresh](names-access-uses-old-mode.md) | `names/access-uses-old-mode` |
+| [`access` used an old mode on an inode that its mount cannot refresh](names-access-uses-old-mode.md) | `names/access-uses-old-mode` |
 | [A remote `chmod` unhashed a directory if a local thread was blocked elsewhere](names-blocked-thread-unhashes-directory.md) | `names/blocked-thread-unhashes-directory` |
+| [Another node's rename detached the mounts of a job under `chroot`](names-chrooted-job-loses-submount.md) | `names/chrooted-job-loses-submount` |
 | [An open with O_CREAT that lost a race ignored the ACL](names-create-race-ignores-acl.md) | `names/create-race-ignores-acl` |
-| [`open_by_handle_at` gives `ESTALE` for an evicted directory](names-directory-handle-stale-after-rename.md) | `names/directory-handle-stale-after-rename` |
+| [`open_by_handle_at` gave `ESTALE` for an evicted directory](names-directory-handle-stale-after-rename.md) | `names/directory-handle-stale-after-rename` |
 | [One user exhausted a mount's memory and `/var/tmp`](names-directory-streams-exhaust-mount.md) | `names/directory-streams-exhaust-mount` |
+| [A non-owner's `chown(path, -1, -1)` removed capabilities and the setgid bit](names-empty-chown-by-non-owner-removes-privileges.md) | `names/empty-chown-by-non-owner-removes-privileges` |
 | [Racing exchanges of a file with a directory fail with `ESTALE`](names-exchange-of-file-and-directory-estale.md) | `names/exchange-of-file-and-directory-estale` |
-| [`getcwd` returns a temporary name while another node exchanges two mount points](names-exchanged-mount-point-has-temporary-name.md) | `names/exchanged-mount-point-has-temporary-name` |
+| [`getcwd` returned a temporary name while another node exchanged two mount points](names-exchanged-mount-point-has-temporary-name.md) | `names/exchanged-mount-point-has-temporary-name` |
 | [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
 | [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
+| [The first check through a descriptor uses an old mode, on an inode that its mount cannot refresh](names-fchdir-uses-old-mode.md) | `names/fchdir-uses-old-mode` |
 | [`open_by_handle_at` gave `ESTALE` for a file that exists](names-file-handle-stale-after-rename.md) | `names/file-handle-stale-after-rename` |
 | [`getcwd` was old after a rename that had won a race](names-getcwd-old-after-lost-rename-race.md) | `names/getcwd-old-after-lost-rename-race` |
 | [`getcwd` returns the old name after another node has listed the new one](names-getcwd-old-after-other-node-saw-rename.md) | `names/getcwd-old-after-other-node-saw-rename` |
@@ -162,28 +193,34 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Killing a waiting `rmdir` or `rename` broke `getcwd` and detached mounts](names-killed-rmdir-unhashes-directory.md) | `names/killed-rmdir-unhashes-directory` |
 | [A late `mkdir` reply undid another node's rename for `getcwd` and `..`](names-late-mkdir-reply-moves-directory-back.md) | `names/late-mkdir-reply-moves-directory-back` |
 | [`..` stayed old after a remote move to a path longer than `PATH_MAX`](names-long-path-keeps-old-parent.md) | `names/long-path-keeps-old-parent` |
+| [Removing a hard link was slow, and could stall, on a mount that had had an overlay](names-lookup-stalls-link-removal-after-overlay.md) | `names/lookup-stalls-link-removal-after-overlay` |
 | [mkdir failed with ESTALE when another node moved a directory to its name](names-mkdir-race-estale.md) | `names/mkdir-race-estale` |
-| [The old name of a directory with submounts is found during its rename](names-old-name-found-during-rename.md) | `names/old-name-found-during-rename` |
+| [The old name of a directory with submounts was found during its rename](names-old-name-found-during-rename.md) | `names/old-name-found-during-rename` |
 | [A previous owner took a file back after a remote chown](names-old-owner-sets-acl.md) | `names/old-owner-sets-acl` |
 | [`open` passed the check of a mode that another node had replaced](names-open-uses-old-mode.md) | `names/open-uses-old-mode` |
 | [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
 | [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | `names/overlay-copy-up-clears-setid` |
-| [An overlayfs copy-up removes file capabilities](names-overlay-copy-up-removes-capabilities.md) | `names/overlay-copy-up-removes-capabilities` |
+| [An overlayfs copy-up removed file capabilities](names-overlay-copy-up-removes-capabilities.md) | `names/overlay-copy-up-removes-capabilities` |
 | [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |
-| [On overlayfs, a link is unusable once another file has its first name](names-overlay-link-unusable-after-name-reuse.md) | `names/overlay-link-unusable-after-name-reuse` |
-| [On overlayfs, `ln a b; rm a` of a lower file makes `b` unusable](names-overlay-link-unusable-after-whiteout.md) | `names/overlay-link-unusable-after-whiteout` |
+| [On overlayfs, a link was unusable once another file had its first name](names-overlay-link-unusable-after-name-reuse.md) | `names/overlay-link-unusable-after-name-reuse` |
+| [On overlayfs, `ln a b; rm a` of a lower file made `b` unusable](names-overlay-link-unusable-after-whiteout.md) | `names/overlay-link-unusable-after-whiteout` |
 | [On overlayfs, a link is unusable while the file is open without its first name](names-overlay-link-unusable.md) | `names/overlay-link-unusable` |
-| [An open lower file with two links is deleted after its copy-up](names-overlay-linked-open-file-deleted-after-copy-up.md) | `names/overlay-linked-open-file-deleted-after-copy-up` |
+| [An open lower file with two links was deleted after its copy-up](names-overlay-linked-open-file-deleted-after-copy-up.md) | `names/overlay-linked-open-file-deleted-after-copy-up` |
+| [With `metacopy=on`, a removed file was deleted while it was open](names-overlay-metacopy-removed-file-estale.md) | `names/overlay-metacopy-removed-file-estale` |
 | [On overlayfs, a truncation from a user namespace kept the set-id bits](names-overlay-namespace-truncate-keeps-setid.md) | `names/overlay-namespace-truncate-keeps-setid` |
 | [On overlayfs, a file that was opened before its copy-up was deleted while open](names-overlay-open-file-deleted-after-copy-up.md) | `names/overlay-open-file-deleted-after-copy-up` |
+| [On overlayfs, a rename over a link fails once another file has its first name](names-overlay-rename-over-link-estale.md) | `names/overlay-rename-over-link-estale` |
 | [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | `names/overlay-sticky-directory-eperm` |
 | [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
-| [On overlayfs, setgid without group execute permission survives a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
+| [On overlayfs, setgid without group execute permission survived a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
+| [On a read-only mount, `getcwd` returns a temporary name during a remote exchange](names-read-only-exchange-has-temporary-name.md) | `names/read-only-exchange-has-temporary-name` |
 | [Another node's exchange with a directory without submounts detached a submount](names-remote-exchange-detaches-submount.md) | `names/remote-exchange-detaches-submount` |
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
+| [A mount that had had an overlayfs upper layer kept the space of removed files](names-removed-file-keeps-space-with-overlay.md) | `names/removed-file-keeps-space-with-overlay` |
 | [A race let a user move a directory without write access to it](names-rename-race-moves-forbidden-directory.md) | `names/rename-race-moves-forbidden-directory` |
 | [rename(x, x) left a live directory empty on one mount](names-rename-to-same-name-hides-entries.md) | `names/rename-to-same-name-hides-entries` |
-| [`link` gives `EPERM`, and `inotify_add_watch` `ESTALE`, on a name that another node replaces](names-replaced-file-false-errors.md) | `names/replaced-file-false-errors` |
+| [On a mount by a user other than root, `link` and `inotify_add_watch` fail on a name that another node replaces](names-replaced-file-errors-without-root.md) | `names/replaced-file-errors-without-root` |
+| [`link` gave `EPERM`, and `inotify_add_watch` `ESTALE`, on a name that another node replaces](names-replaced-file-false-errors.md) | `names/replaced-file-false-errors` |
 | [`fallocate` by root cleared setuid if the file had capabilities](names-root-fallocate-clears-setuid.md) | `names/root-fallocate-clears-setuid` |
 | [A user in a rootless container could not change its own files on overlayfs](names-rootless-overlay-eperm.md) | `names/rootless-overlay-eperm` |
 | [`fallocate` ignored `CAP_FSETID`, and a non-owner's `chown(-1, -1)` of a set-id file succeeded](names-setid-bits-ignore-capabilities.md) | `names/setid-bits-ignore-capabilities` |
@@ -192,7 +229,9 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A user removed another user's file from a sticky directory](names-sticky-race-user-namespace.md) | `names/sticky-race-user-namespace` |
 | [Busy readers inside submounts delay a remote exchange](names-submount-readers-delay-exchange.md) | `names/submount-readers-delay-exchange` |
 | [An O_TMPFILE file lost its inherited ACL](names-tmpfile-loses-default-acl.md) | `names/tmpfile-loses-default-acl` |
+| [`umount` failed with `EBUSY` directly after the mount](names-umount-busy-after-mount.md) | `names/umount-busy-after-mount` |
 | [`umount(2)` gives `EBUSY` during another node's rename or `chown`](names-umount-busy-during-remote-rename.md) | `names/umount-busy-during-remote-rename` |
+| [On a mount by a user other than root, a lookup during a remote rename can detach submounts](names-unprivileged-mount-loses-submounts.md) | `names/unprivileged-mount-loses-submounts` |
 | [An open file gives `EIO` after a remote `chmod`, if its mount cannot reach it](names-unreachable-open-file-gives-eio.md) | `names/unreachable-open-file-gives-eio` |
 | [A new leader granted space that a client still held as credit](new-leader-ignores-unreported-credit.md) |  |
 | [Workers, shard servers and writers that ran through a restore acted on the restored cluster](nodes-outlive-restore.md) |  |
@@ -204,15 +243,19 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [`cluster up` did not restart a node that was still stopping](operator-cluster-up-misses-stopping-node.md) | `operator/cluster-up-misses-stopping-node` |
 | [`status --wait` and a new mount failed right after `credentials rotate`](operator-commands-fail-after-rotation.md) | `operator/commands-fail-after-rotation` |
 | [A discard left files unrepaired, and named only the first](operator-discard-names-one-unrepaired-file.md) | `operator/discard-names-one-unrepaired-file` |
+| [`discard-lost-metadata` did not name files whose data became zeros](operator-discard-ranges-omit-zeroed-files.md) | `operator/discard-ranges-omit-zeroed-files` |
 | [`discard-lost-metadata --confirm` fenced the clients of a healthy cluster](operator-discard-wrong-code-fences-clients.md) | `operator/discard-wrong-code-fences-clients` |
 | [After a discard of the root inode, every running mount failed](operator-discarded-root-needs-new-mount.md) | `operator/discarded-root-needs-new-mount` |
 | [After a rollback past the replacement of three stores, no drain ended](operator-drain-hangs-after-rollback.md) | `operator/drain-hangs-after-rollback` |
+| [`stores drain` never returned while a second store's disk was full](operator-drain-waits-for-other-full-store.md) | `operator/drain-waits-for-other-full-store` |
 | [A repeated `discard-lost-metadata` skipped its fence](operator-interrupted-discard-skips-fence.md) | `operator/interrupted-discard-skips-fence` |
-| [With `lease=1h`, `cluster up` takes tens of seconds](operator-long-lease-delays-cluster-up.md) | `operator/long-lease-delays-cluster-up` |
+| [With `lease=1h`, `cluster up` took tens of seconds](operator-long-lease-delays-cluster-up.md) | `operator/long-lease-delays-cluster-up` |
 | [A capacity below the size of `blocks` was refused without the minimum](operator-low-capacity-prints-no-minimum.md) | `operator/low-capacity-prints-no-minimum` |
+| [`merge wait` did not return while a store could not write](operator-merge-wait-hangs-on-full-store.md) | `operator/merge-wait-hangs-on-full-store` |
 | [`merge wait` hung when a tree node was lost](operator-merge-wait-hangs-on-lost-node.md) | `operator/merge-wait-hangs-on-lost-node` |
 | [A mount from `mount -t logmerge` kept its caller's directory and descriptors](operator-mount-helper-keeps-caller-state.md) | `operator/mount-helper-keeps-caller-state` |
 | [After a server had moved, every store was down](operator-moved-server-keeps-old-connections.md) | `operator/moved-server-keeps-old-connections` |
+| [An idle client probed the stores of an old cluster map](operator-moved-store-reported-unreachable.md) | `operator/moved-store-reported-unreachable` |
 | [The cluster never became healthy after `discard-lost-metadata`](operator-never-healthy-after-discard.md) | `operator/never-healthy-after-discard` |
 | [An election hid that the servers ran on old disk copies](operator-old-server-disks-undetected-after-election.md) | `operator/old-server-disks-undetected-after-election` |
 | [`recover` did not see stores that had been added](operator-recover-ignores-added-stores.md) | `operator/recover-ignores-added-stores` |
@@ -229,15 +272,25 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [`umount` failed with `EBUSY` because the mount was using itself](operator-umount-fails-on-idle-mount.md) | `operator/umount-fails-on-idle-mount` |
 | [`logmerge umount` unmounted the file system that covered the mount](operator-umount-removes-covering-mount.md) | `operator/umount-removes-covering-mount` |
 | [After `umount`, the mount's process still held the mount point's directory](operator-umount-returns-before-process-exit.md) | `operator/umount-returns-before-process-exit` |
+| [`umount` committed nothing if another namespace or a newer bind mount had the file system](operator-umount-skips-commit-with-other-mount.md) | `operator/umount-skips-commit-with-other-mount` |
+| [`umount` waited through a store outage although a bind mount remained](operator-umount-waits-despite-bind-mount.md) | `operator/umount-waits-despite-bind-mount` |
 | [`logmerge umount` waited for an earlier mount's process, and then failed](operator-umount-waits-for-earlier-process.md) | `operator/umount-waits-for-earlier-process` |
+| [A store on a full disk did not start after the upgrade](operator-upgrade-needs-free-store-space.md) |  |
 | [A worker that ran through a restore stopped merging, or made the stores reload](operator-worker-outlives-restore.md) | `operator/worker-outlives-restore` |
+| [An AIO, 32-bit or overlayfs read into a shared mapping was lost](pages-aio_read_into_mapping_lost.md) | `pages/aio_read_into_mapping_lost` |
 | [A writeback replaced durable appends with zeros](pages-append_overwritten_with_zeros.md) | `pages/append_overwritten_with_zeros` |
 | [Readers got zeros past the end while another thread's `futimens` had no CPU time](pages-delayed-futimens-exposes-zeros.md) | `pages/delayed-futimens-exposes-zeros` |
+| [A thread that had lowered the size zeroed data that was appended later](pages-delayed-futimens-zeros-append.md) | `pages/delayed-futimens-zeros-append` |
 | [Page faults in 1,000 files hung a mount after an outage](pages-faults_after_outage_hang_mount.md) | `pages/faults_after_outage_hang_mount` |
+| [On a full file system, `rm` failed for as long as a process stored through a mapping](pages-full-file-system-refuses-rm.md) | `pages/full-file-system-refuses-rm` |
+| [A full file system reverted SQLite's WAL index, and synced transactions vanished](pages-full-file-system-reverts-wal-index.md) | `pages/full-file-system-reverts-wal-index` |
 | [On a full file system, `msync` gave `EIO` and blamed a fence](pages-full-msync-reports-fence.md) | `pages/full-msync-reports-fence` |
+| [On a full file system, stores through a mapping reverted under a file lock](pages-full-writeback-reverts-locked-mapping.md) | `pages/full-writeback-reverts-locked-mapping` |
 | [On a full file system, `stat` waited until space was freed](pages-full_file_system_stalls_release.md) | `pages/full_file_system_stalls_release` |
+| [An `io_uring` read into a shared mapping is lost](pages-io_uring_read_into_mapping_lost.md) | `pages/io_uring_read_into_mapping_lost` |
 | [In legacy mode, `pread` and `pwrite` of one page deadlocked](pages-legacy_read_write_deadlock.md) | `pages/legacy_read_write_deadlock` |
 | [In legacy mode, a stopped mount served a modified page past its lease](pages-legacy_sendfile_stale_after_stop.md) | `pages/legacy_sendfile_stale_after_stop` |
+| [With `--local-posix-locks`, a full file system still reverted SQLite's WAL index](pages-local-locks-revert-wal-index.md) | `pages/local-locks-revert-wal-index` |
 | [A write that a fence had discarded stayed readable](pages-lost_write_stays_cached.md) | `pages/lost_write_stays_cached` |
 | [`msync` succeeded although a fence had discarded the caller's store](pages-msync_succeeds_after_lost_store.md) | `pages/msync_succeeds_after_lost_store` |
 | [Punched bytes came back](pages-punched_data_returns.md) | `pages/punched_data_returns` |
@@ -248,7 +301,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Readers of a mapping got `SIGBUS` after a server outage](pages-sigbus_after_server_outage.md) | `pages/sigbus_after_server_outage` |
 | [SIGTERM discarded modified pages, and the mount exited with 0](pages-sigterm_drops_mapped_stores.md) | `pages/sigterm_drops_mapped_stores` |
 | [On a starved host, a writeback drops a mapping's pages](pages-slow-writeback-drops-pages.md) |  |
-| [A reader without CPU time delays writers without a bound](pages-starved-reader-delays-writer.md) | `pages/starved-reader-delays-writer` |
+| [A reader without CPU time delayed writers without a bound](pages-starved-reader-delays-writer.md) | `pages/starved-reader-delays-writer` |
 | [A store past the end of a file became data in a hole](pages-store_past_end_becomes_data.md) | `pages/store_past_end_becomes_data` |
 | [A `syncfs` that the kernel does not forward commits no store through a mapping](pages-syncfs_skips_mapped_stores.md) | `pages/syncfs_skips_mapped_stores` |
 | [The TLB barrier deadlocked the mount process](pages-tlb_barrier_deadlocks_mount.md) | `pages/tlb_barrier_deadlocks_mount` |
@@ -256,25 +309,30 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The thread that lost a store through a mapping could remove its input](pages-unlink_succeeds_after_lost_store.md) | `pages/unlink_succeeds_after_lost_store` |
 | [A prefetch through a write-only descriptor made the mount spin](pages-write_hangs_after_fadvise.md) | `pages/write_hangs_after_fadvise` |
 | [`sendfile` returned zeros after an append raced a remote truncation](pages-write_reads_as_zeros_after_truncation.md) | `pages/write_reads_as_zeros_after_truncation` |
+| [The append barrier stalled both nodes beside `setxattr` or a zeroed range](programs-append-barrier-stalls-with-setxattr.md) |  |
 | [`O_DIRECT` writers on two nodes stalled for 1.25 s at a time](programs-direct-writers-stall.md) | `programs/direct-writers-stall` |
 | [The last process of a mount namespace waited forever for its own DESTROY](programs-killed-mount-hangs-in-namespace-exit.md) | `programs/killed-mount-hangs-in-namespace-exit` |
 | [A process that was killed in `ftruncate` left its node with the old size](programs-killed-truncate-leaves-old-size.md) | `programs/killed-truncate-leaves-old-size` |
 | [The library returned its retryable error after a partial write](programs-library-retryable-partial-write.md) |  |
 | [A writeback overwrote a later mtime](programs-mapped-store-overwrites-mtime.md) | `programs/mapped-store-overwrites-mtime` |
+| [The append barrier covered only 1,024 files in an outage](programs-outage-gives-many-appenders-sigxfsz.md) |  |
 | [Another node's rename unmounted a job's tmpfs](programs-remote-rename-detaches-submount.md) | `programs/remote-rename-detaches-submount` |
 | [Two nodes got one `fcntl` write lock that was relative to `SEEK_END`](programs-seek-end-lock-excludes-nobody.md) | `programs/seek-end-lock-excludes-nobody` |
+| [Each release of a file examined every descriptor of a process under `ulimit -f`](programs-size-limit-makes-release-scan-descriptors.md) |  |
+| [One fence became a series if a process under `ulimit -f` had many files open](programs-size-limit-repeats-fence.md) | `programs/size-limit-repeats-fence` |
 | [`stat` and `open` took three leases if the last descriptor was closed meanwhile](programs-stat-stalls-after-last-close.md) | `programs/stat-stalls-after-last-close` |
 | [`statx` without a basic field in its mask reports a size near 2^63](programs-statx-returns-unbounded-size.md) | `programs/statx-returns-unbounded-size` |
 | [The unbounded size reached the kernel's checks of `ftruncate` and `copy_file_range`](programs-unbounded-size-breaks-range-checks.md) | `programs/unbounded-size-breaks-range-checks` |
 | [The orphan sweep killed a job that appended to its unlinked file](programs-unlinked-file-append-gets-sigxfsz.md) | `programs/unlinked-file-append-gets-sigxfsz` |
 | [Another node's append could land inside a `writev`](programs-vectored-append-tears-lines.md) | `programs/vectored-append-tears-lines` |
 | [Several large commit records together ended a term](queued-commands-end-term.md) |  |
-| [A client that started before small stores were added gets an early `ENOSPC`](storage-added-small-stores-cause-early-enospc.md) | `storage/added-small-stores-cause-early-enospc` |
+| [A client that started before small stores were added got an early `ENOSPC`](storage-added-small-stores-cause-early-enospc.md) | `storage/added-small-stores-cause-early-enospc` |
 | [One unreadable sector failed every write of a store](storage-bad-sector-at-append-offset-stops-store.md) | `storage/bad-sector-at-append-offset-stops-store` |
 | [A bad sector in the emptiest zone failed every write of a store](storage-bad-sector-blocks-compaction.md) |  |
+| [A worker that could not reach the stores stopped merging for library clients](storage-cut-off-worker-stops-merging.md) | `storage/cut-off-worker-stops-merging` |
 | [With large nodes, a full file system never freed space](storage-large-parent-stops-merging.md) | `storage/large-parent-stops-merging` |
 | [A read of an often appended file searched the whole backlog](storage-lookup-reads-whole-backlog.md) | `storage/lookup-reads-whole-backlog` |
-| [A cold read of a file's middle searches every tree that changed both of its ends](storage-middle-chunk-lookup-reads-whole-backlog.md) | `storage/middle-chunk-lookup-reads-whole-backlog` |
+| [A cold read of any chunk but a file's first searched the backlog](storage-middle-chunk-lookup-reads-whole-backlog.md) | `storage/middle-chunk-lookup-reads-whole-backlog` |
 | [Stores of the documented minimum size could not be mounted](storage-minimum-capacity-cannot-mount.md) | `storage/minimum-capacity-cannot-mount` |
 | [Mapped writes past the free space stopped the cluster](storage-mmap-writeback-fills-reserves.md) | `storage/mmap-writeback-fills-reserves` |
 | [A store with 9 unreadable sectors did not start, although the limit is 64](storage-nine-bad-sectors-prevent-start.md) | `storage/nine-bad-sectors-prevent-start` |
@@ -290,6 +348,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A store panicked when its disk returned old zones](storage-stale-zone-panics-store.md) | `storage/stale-zone-panics-store` |
 | [Commits that waited for the witnesses' disks got their mount fenced](storage-stalled-witness-disks-fence-mount.md) | `storage/stalled-witness-disks-fence-mount` |
 | [A store never rewrote an unreadable `log-position`, and counted as healthy](storage-unreadable-log-position-blocks-commits.md) | `storage/unreadable-log-position-blocks-commits` |
+| [A store that ran through a restore confirmed an abandoned block](store-confirms-abandoned-block.md) |  |
 | [Prefetches kept the kernel from sending a writeback](stress-background-queue-deadlock.md) | `stress/background-queue-deadlock` |
 | [Over 512 size restorations deadlocked the mount](stress-blocking-pool-deadlock.md) | `stress/blocking-pool-deadlock` |
 | [A burst of closes got a healthy mount fenced](stress-close-burst-fences-mount.md) | `stress/close-burst-fences-mount` |
