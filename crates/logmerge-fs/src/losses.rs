@@ -516,6 +516,9 @@ impl LossTracker {
             }
             process.map(|process| changes.mount_guards.remove(&process));
             changes.inputs.remove_owners(|owner| Some(*owner) == process);
+            changes.refused_renames.retain(|(process_id, _), has_lost_change| {
+                *has_lost_change || process.is_none_or(|process| process.id != *process_id)
+            });
             changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
             has_loss |= inode
@@ -546,9 +549,7 @@ impl LossTracker {
         let session_id = self.identify_after_loss(caller).map(|process| process.session_id);
         let mut has_loss = false;
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
-            // The owners' sessions may have ended, so any session can end this guard.
-            has_loss |=
-                std::mem::take(&mut changes.inputs).count_inputs() > 0 && !changes.is_reported_by_syncfs;
+            changes.inputs.remove_owners(|owner| Some(owner.session_id) == session_id);
             let guards = changes.mount_guards.extract_if(|owner, _| Some(owner.session_id) == session_id);
             has_loss |= guards.filter(|(_, guard)| !guard.is_expired()).count() > 0;
             has_loss |=
@@ -574,7 +575,7 @@ impl LossTracker {
             return false;
         }
         let (&RemovalCall { ref key, source, removed }, process) = (call, caller.get_caller_process());
-        self.lock_history().iter_mut().filter(|changes| changes.is_lost()).any(|changes| {
+        let is_guarded = self.lock_history().iter_mut().filter(|changes| changes.is_lost()).any(|changes| {
             if let Some(guard) = process.and_then(|process| changes.mount_guards.get_mut(&process))
                 && source.is_none()
                 && guard.refused_key.as_ref() == Some(key)
@@ -588,7 +589,12 @@ impl LossTracker {
                     guards.any(|(owner, guard)| guard.refuses_removal(*owner, process, source.is_some()))
                         || removed.is_some_and(|inode| changes.inputs.is_guarded(inode, process, true))
                 })
-        })
+        });
+        if !is_guarded && let Some((process, inode)) = process.zip(source) {
+            // The process repeats its refused rename, so it does not fall back to a copy.
+            self.take_refused_rename(process, inode);
+        }
+        is_guarded
     }
 
     /// Fails if a change has been lost whose input may be the data of `inode`, which the caller is about to destroy.

@@ -543,8 +543,7 @@ impl Filesystem for Adapter {
             return reply.error(Errno::EAGAIN);
         }
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
-            context.commit_for_umount_command().await;
-            let usage = context.caller.get_usage().await;
+            let usage = context.get_usage_and_commit_for_umount().await;
             context.directories.pause_events_for_unmount(context.thread_id()).await;
             usage
         });

@@ -6,6 +6,8 @@
 use std::time::Duration;
 
 use fuser::OpenFlags;
+use logmerge_fs::{Error, Result, Usage};
+use tokio::time::{Instant, timeout_at};
 
 use super::Context;
 use crate::linux::process::is_running_program;
@@ -25,12 +27,18 @@ impl Context {
         }
     }
 
-    /// Called for a STATFS. `umount` must not wait through an outage unless it ends the last mount, so this has a timeout.
-    pub(super) async fn commit_for_umount_command(&self) {
-        if is_running_program(self.thread_id(), "umount") {
-            let state = self.state.clone();
-            let commit = tokio::spawn(async move { state.commits.commit_without_report().await });
-            let _ = tokio::time::timeout(UMOUNT_COMMIT_TIMEOUT, commit).await;
+    /// Handles a STATFS. `umount` must not wait through an outage unless it ends the last mount, so its commit and its status
+    /// request have a timeout. It ignores the error.
+    pub(super) async fn get_usage_and_commit_for_umount(&self) -> Result<Usage> {
+        if !is_running_program(self.thread_id(), "umount") {
+            return self.caller.get_usage().await;
         }
+        let (state, deadline) = (self.state.clone(), Instant::now() + UMOUNT_COMMIT_TIMEOUT);
+        let commit = tokio::spawn(async move { state.commits.commit_without_report().await });
+        let usage = timeout_at(deadline, Box::pin(self.caller.get_usage())).await;
+        let _ = timeout_at(deadline, commit).await;
+        usage.map_err(|_| {
+            Error::new(libc::EIO, format!("get status timed out (timeout={UMOUNT_COMMIT_TIMEOUT:?})"))
+        })?
     }
 }

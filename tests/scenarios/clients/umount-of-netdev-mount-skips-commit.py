@@ -1,0 +1,48 @@
+"""umount of a mount with the documented fstab option _netdev succeeds without a commit while another mount namespace has it.
+
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+The mount process is killed after umount has returned, as by a power-off. --control leaves out _netdev.
+It needs packaging/ two levels above PYTHONPATH.
+"""
+
+import os
+import shutil
+import signal
+import subprocess
+from pathlib import Path
+
+import fixture
+from fixture.isolation import run_scenario
+from fixture.loopback_cluster import start_servers_and_stores
+from fixture.processes import run_command
+
+
+def install_helper(binary, directory):
+    """Affects only the scenario's mount namespace."""
+    (directory / "sbin").mkdir()
+    shutil.copy(Path(fixture.__file__).resolve().parents[3] / "packaging/mount.logmerge", directory / "sbin")
+    run_command("mount", "-t", "overlay", "-o", f"lowerdir={directory}/sbin:/sbin", "overlay", "/sbin")
+    run_command("mount", "-t", "tmpfs", "tmpfs", "/usr/local/bin")
+    os.symlink(binary, "/usr/local/bin/logmerge")
+
+
+def run_test(binary, directory, is_control):
+    cluster = start_servers_and_stores(binary, directory, settings=["lease=2s", "commit_interval=1h"])
+    local, remote = directory / "local", cluster.start_mount(0)
+    install_helper(binary, directory)
+    options = f"config={cluster.config_path},log={directory}/helper.log" + ("" if is_control else ",_netdev")
+    run_command("mount", "--mkdir", "-t", "logmerge", "-o", options, "logmerge", local)
+    holder = subprocess.Popen(
+        ["unshare", "--mount", "sh", "-c", "echo; exec sleep 60"], stdout=subprocess.PIPE
+    )
+    holder.stdout.readline()
+    process_id = int(subprocess.check_output(["pgrep", "--oldest", "--full", f"^logmerge mount .* {local}$"]))
+    (local / "file").write_text("data")
+    run_command("umount", local)
+    os.kill(process_id, signal.SIGKILL)
+    names = os.listdir(remote)
+    print(f"expected: names=['file']\nactual:   {names=}")
+    return names != ["file"]
+
+
+run_scenario(run_test, timeout=60, uses_tmpfs=True)
