@@ -28,7 +28,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a fence, an idle process made new SQLite WAL connections lose transactions](clients-idle-connection-corrupts-sqlite-wal.md) | `clients/idle-connection-corrupts-sqlite-wal` |
 | [An idle descriptor that has lost a lock fails other processes' stores through mappings](clients-idle-lost-lock-fails-other-mappings.md) | `clients/idle-lost-lock-fails-other-mappings` |
 | [An idle descriptor that had lost a lock made other processes' mappings revert silently](clients-idle-lost-lock-reverts-other-mappings.md) | `clients/idle-lost-lock-reverts-other-mappings` |
-| [The guard of a lost change's inputs had no end](clients-input-guard-never-expires.md) | `clients/input-guard-never-expires` |
+| [The guard of a lost change's inputs outlasts the session that lost it](clients-input-guard-never-expires.md) | `clients/input-guard-never-expires` |
 | [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
 | [`link` published a file that had lost its writes, which corrupted a git repository](clients-link-publishes-truncated-git-object.md) | `clients/link-publishes-truncated-git-object` |
 | [A direct read on the writer's node sees part of a `writev`](clients-local-read-sees-partial-writev.md) | `clients/local-read-sees-partial-writev` |
@@ -48,17 +48,26 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [One mapping slowed every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
 | [A reader's `open` on the writer's node exposed a part of a `writev`](clients-open-exposes-partial-writev.md) | `clients/open-exposes-partial-writev` |
 | [An unrelated call ended the removal guard if `cp` and `rm` were in different sessions](clients-other-session-expires-removal-guard.md) | `clients/other-session-expires-removal-guard` |
+| [A `syncfs` in an unrelated session ended the guard of a lost change's inputs](clients-other-session-syncfs-ends-input-guard.md) | `clients/other-session-syncfs-ends-input-guard` |
 | [The overwrite guard refused files that another node had created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
 | [A process that had handled a refused removal got a second error from its next rename](clients-repeated-removal-is-followed-by-second-error.md) | `clients/repeated-removal-is-followed-by-second-error` |
+| [After a fence, a directory failed to open although its repeated rename had succeeded](clients-repeated-rename-fails-directory-open.md) | `clients/repeated-rename-fails-directory-open` |
+| [After a fence, `shutil.move` of an intact file hides the refused rename](clients-shutil-move-of-intact-file-ends-guard.md) | `clients/shutil-move-of-intact-file-ends-guard` |
+| [After a fence, `shutil.move` copies a truncated output that another process wrote](clients-shutil-move-publishes-lost-directory-of-child.md) | `clients/shutil-move-publishes-lost-directory-of-child` |
 | [`shutil.move` of a directory published a truncated file after a fence](clients-shutil-move-publishes-lost-directory.md) | `clients/shutil-move-publishes-lost-directory` |
 | [`shutil.move` published a truncated output after a fence](clients-shutil-move-publishes-lost-output.md) | `clients/shutil-move-publishes-lost-output` |
 | [A slow commit let a read see a part of a `writev`](clients-slow-commit-exposes-partial-writev.md) | `clients/slow-commit-exposes-partial-writev` |
 | [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
 | [A fence undid an acknowledged SQLite transaction](clients-sqlite-loses-transaction-in-fence.md) | `clients/sqlite-loses-transaction-in-fence` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
+| [`umount` waits for the servers once the lease has expired, although another namespace has the file system](clients-umount-hangs-after-lease-expiry.md) | `clients/umount-hangs-after-lease-expiry` |
+| [`umount` waited for the servers although another namespace had the file system](clients-umount-hangs-without-leader.md) | `clients/umount-hangs-without-leader` |
+| [`umount` of a `_netdev` mount commits nothing while another namespace has the file system](clients-umount-of-netdev-mount-skips-commit.md) | `clients/umount-of-netdev-mount-skips-commit` |
+| [`umount2(2)` commits nothing while only another namespace or a newer bind mount has the file system](clients-umount-system-call-skips-commit.md) | `clients/umount-system-call-skips-commit` |
+| [Some forms of `umount` commit nothing while another namespace has the file system](clients-umount-with-relative-path-skips-commit.md) | `clients/umount-with-relative-path-skips-commit` |
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
