@@ -9,6 +9,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The history checker required more atomicity of a cached read than is promised](checks-cached-read-reported-as-corrupt.md) |  |
 | [The checkers accepted false `ENOENT`, `ESTALE`, `ENODATA` and `ENOSPC`](checks-errors-accepted-without-cause.md) |  |
 | [Tests had been loosened, some after a failure](checks-loosened-tests.md) |  |
+| [The old-kernel tests took over 17 minutes, and failed on a busy host](checks-old-kernel-guest-is-slow.md) |  |
 | [The fuzzers never applied a Raft command](checks-raft-commands-never-applied.md) |  |
 | [Hangs, growth and errors that were seen once](checks-unconfirmed-leads.md) |  |
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
