@@ -16,6 +16,9 @@ call is certain to send its later requests, and the kernel derives the count and
 
 It had also raised the median 4 KiB write from 15 to about 26 µs. `clients/split-writev-matches-tmpfs` checks the calls that the kernel cuts short.
 
+**Why the parts cannot wait either**, from Linux 6.12. `fuse_direct_io` adds each reply's count to its result, and returns that sum if a later request fails. So once the first part is answered, a crash makes the call report it as written.
+A mount that commits each call before it returns must therefore commit that part, alone or with data that the call may never report.
+
 | Rejected | Why |
 |---|---|
 | Keep the parts until the last one | The last can fail, and the call then reports the earlier ones as written |

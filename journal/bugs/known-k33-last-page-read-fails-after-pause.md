@@ -9,12 +9,15 @@ The `ETIMEDOUT` of the same report came from a wait cycle with a write, which is
 
 | Option, from the kernel's source | Why not |
 |---|---|
-| Answer the READ | The reader can copy the zeros before the thread drops the page |
+| Answer the READ | `truncate_inode_partial_folio` zeros the page and unlocks it, and only a later `invalidate_inode_pages2` drops it. The reader can copy the zeros in between |
+| Fail it so that the kernel retries | `filemap_update_page` retries only after `AOP_TRUNCATED_PAGE`, which is positive, and `fuse_dev_do_write` accepts no positive error |
 | Give the kernel the old size until the thread has left | Calls that start meanwhile get a false end of file |
 | Lower the size by a short READ, which zeros nothing | The kernel ignores it after any invalidation since the request, and the mount learns that only after the padding is readable |
 | Send no size while a READ of its page is pending | That READ is what needs the size |
 
+**Failed attempt.** With direct I/O for every read-only descriptor, the script still got `EIO`, after 15 pauses: `sendfile` used the page cache regardless.
+
 `pages/growing_files_after_pauses` runs the same workload, and checks that no reader gets zeros or stays blocked.
 
 **Without a pause.** The script's control failed too, at its lease of 1 s and a load average of 300: a release gave up on a restoring thread after an eighth of the lease. It now waits up to a whole lease for a thread
-that has been given a size. The caller of a SETATTR still has only that eighth, and the control still failed in 1 of 2 runs at a load average of 130. One run at the default lease passed.
+that has been given a size (`pages/release-abandons-restoring-thread`, which fails without that wait). The caller of a SETATTR still has only that eighth, and the control still failed in 1 of 2 runs at a load average of 130. One run at the default lease passed.

@@ -14,4 +14,4 @@ or an append that is queued behind a killed process, an `unlink` or a `rename`.
 
 Keeping the size, or raising it only to the limit, would give readers a false end of file once another node has extended the file.
 
-**Test.** The script, `programs/remote-change-gives-append-sigxfsz`, `programs/outage-gives-busy-appender-sigxfsz` and `programs/stopped-mount-gives-append-sigxfsz` are expected failures.
+**Test.** The script, `programs/remote-change-gives-append-sigxfsz`, `programs/outage-gives-busy-appender-sigxfsz`, `programs/overlay-outage-gives-append-sigxfsz` and `programs/stopped-mount-gives-append-sigxfsz` are expected failures.

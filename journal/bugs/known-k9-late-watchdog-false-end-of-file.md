@@ -18,4 +18,5 @@ But a tester (a model) showed two regressions past 22,000 open files, with one n
 | Other options | Outcome |
 |---|---|
 | More threads, and nice -20 where that is permitted | Kept. They only narrow the defect. At a load average of 200, two tests had failed 1 of 3 runs without that priority |
+| Direct I/O for every read-only descriptor | Built. Still 6 of 12 false ends, for `sendfile` and for `copy_file_range`. `generic_copy_file_checks` always uses the kernel's size, and so does `fuse_splice_read` on kernels without its `copy_splice_read` branch |
 | The leader delays the fence by the number of open files | Not built. It would lengthen the wait for a dead client, and a new leader would need that number too |

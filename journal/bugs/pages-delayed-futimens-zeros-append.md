@@ -7,7 +7,7 @@ A thread that lowers the size zeros the last page past it, whenever it can lock 
 | A thread was not marked if | Fix |
 |---|---|
 | It called `futimens`, had been woken from its wait for the page, and then had no CPU time for an eighth of a lease. Only a sleeping thread was marked | A runnable one is marked too |
-| It restored the size, and got its reply after a release had timed out but before that had raised the size. Not reproduced | The raise marks such threads |
+| It restored the size, and got its reply after a release had timed out but before that had raised the size. Not reproduced on a mount | The raise marks such threads. The test is `thread_that_gets_a_size_after_the_release_timeout_is_late_after_the_raise` |
 
 A READ now waits for a late thread that is runnable, instead of failing after an eighth of a lease.
 

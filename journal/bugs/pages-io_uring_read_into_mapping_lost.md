@@ -1,16 +1,15 @@
-# An `io_uring` read into a shared mapping is lost
+# An `io_uring` read into a shared mapping was lost
 
-Script: `pages/io_uring_read_into_mapping_lost`, an expected failure. It is what remains of [a bug that a tester (a model) found](pages-read_into_mapping_lost.md).
+Script and test: `pages/io_uring_read_into_mapping_lost`. It remained of [a bug that a tester (a model) found](pages-read_into_mapping_lost.md), which has the mechanism. At 6e8e160, 5 of 5 copies had pages of zeros.
 
-**Cause.** `fuse_get_user_pages` pins the buffer before the READ exists, and the READ has no address. `FUSE_NOTIFY_INVAL_INODE` is the only way to unmap a page, and its
-`invalidate_inode_pages2_range` ignores the page's reference count. `fuse_file_mmap` makes the same call without a request. So a mount can neither see a pin nor wait for one.
-It can only [store the data again](pages-aio_read_into_mapping_lost.md), which needs the address.
+**Cause.** The mount stores a direct read's data at the buffer's address, and found none for `io_uring`. An earlier argument took every such read for a worker's, and the ring's entries for useless.
 
-| Read | Why the address is unknown |
-|---|---|
-| `io_uring` | A worker thread shows no arguments. The submission ring keeps old entries that look like running ones, and a store to their buffers would corrupt memory |
-| By a process that the mount may not trace | `/proc/TID/syscall` and `mem` are refused |
-| Of another file system, with `O_DIRECT` | The mount gets no request |
-| One of several reads in one `io_submit` that may be of the same bytes, or of over 256 requests | Nothing shows which request is running, and each READ would examine all of them |
+**Fix.** A FUSE file can be polled, so `io_file_supports_nowait` lets `io_read` run on the submitting thread. `io_submit_sqes` returns the entries to the application only at its end, in `io_commit_sqring`.
+So if the sender's kernel stack has both functions, its entry is still in the ring, among old ones. `QueuedReads::read_queue` reads all entries, and the mount stores the data if all that match have the same buffer.
+It needs no layout but that of an entry, and guesses nothing.
 
-No reply makes the kernel repeat the READ: `fuse_dev_do_write` refuses the restart codes, and `fuse_direct_io` ends the call at a short count.
+`pages/io-uring-read-overwrites-old-buffer` checks that the buffer of an old entry is left alone.
+
+**Cost.** If a process has a shared writable mapping of a FUSE file, each of its direct `io_uring` reads takes a thread, and reads its `maps` and up to 256 KiB of the ring.
+
+[Other reads](pages-io_uring_worker_read_into_mapping_lost.md) are still open.

@@ -59,11 +59,7 @@ impl Invalidation {
         }
         self.0.wait_for_users().await;
         let file = self.0.clone();
-        file.update_state(|state| {
-            // Until now, a restoration that has outlasted a release could give its threads the old size.
-            state.zeroing.mark_late(None);
-            state.size.set_value(KernelSize::Unbounded)
-        });
+        file.update_state(FileState::record_unbounded_size);
         // `FIONREAD` returns only the low 32 bits.
         let size_bytes = UNBOUNDED_BYTES + u64::from(old_size.get_max_bytes() as u32);
         run_until_blocked(move || raise_size(file.kernel().device(), file.inode, size_bytes)).await;

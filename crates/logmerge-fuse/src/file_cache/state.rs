@@ -259,6 +259,13 @@ impl FileState {
         self.zeroing.mark_late(reply.map(|reply| reply.thread_id).zip(self.size.get_known_bytes()));
     }
 
+    /// Called before the size is made unbounded.
+    pub fn record_unbounded_size(&mut self) {
+        // Until now, a restoration that has outlasted a release could give its threads the old size.
+        self.zeroing.mark_late(None);
+        self.size.set_value(KernelSize::Unbounded)
+    }
+
     /// Whether no thread is in kernel code that the running release would break.
     pub fn is_quiescent(&self) -> bool {
         let is_downgrade = matches!(self.release, Some(Some(_)));

@@ -312,6 +312,18 @@ fn page_with_an_old_end_is_not_filled_until_a_late_thread_has_left() {
 }
 
 #[test]
+fn thread_that_gets_a_size_after_the_release_timeout_is_late_after_the_raise() {
+    let mut state = open_locked_file(READER, Shared);
+    assert!(state.try_start_restoration(true) && state.prepare_restoring_thread());
+    assert!(state.try_start_release(None) && state.try_finalize_release(true));
+    assert!(state.has_restoring_thread());
+    state.zeroing.add_restoring_thread(1, 10);
+    state.record_unbounded_size();
+    assert_eq!(state.zeroing.find_late_thread(&(0..11)), Some(1));
+    assert!(!state.has_restoring_thread());
+}
+
+#[test]
 fn read_closes_a_cycle_with_the_pass_of_a_write_only_after_an_outage() {
     let mut state = open_locked_file(MAPPABLE, Exclusive);
     let reads = [0, 1].map(|index| start_read(&state, get_page(index)));
