@@ -11,5 +11,6 @@ It needs no layout but that of an entry, and guesses nothing.
 `pages/io-uring-read-overwrites-old-buffer` checks that the buffer of an old entry is left alone.
 
 **Cost.** If a process has a shared writable mapping of a FUSE file, each of its direct `io_uring` reads takes a thread, and reads its `maps` and up to 256 KiB of the ring.
+At a load average of 53, the median 4 KiB read of such a process rose from 53 µs in a release build to 2.3 ms in a debug build. Its `preadv` took 1 ms in both. Without a mapping, the read took 43 and 44 µs.
 
 [Other reads](pages-io_uring_worker_read_into_mapping_lost.md) are still open.
