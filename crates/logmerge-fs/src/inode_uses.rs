@@ -1,16 +1,17 @@
 //! For callers that keep the paths of directories: uses, move locks, and the search for a directory's current path.
 
-use std::ffi::OsString;
+use std::ffi::{OsStr, OsString};
 use std::path::PathBuf;
 
 use logmerge_client::{InodeUse, MoveLock};
-use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyKind, KeyRange};
 use logmerge_runtime::Counter;
 
 use crate::directory::LIST_BATCH_COUNT;
 use crate::error::ensure;
+use crate::inode::Entry;
 use crate::xattr::extract_name;
-use crate::{Error, FileSystem, Result};
+use crate::{Error, FileSystem, Owner, Result};
 
 impl FileSystem {
     /// Starts a use. Unlike that of [`Self::lookup_for_walk`], it can miss a change that has already started.
@@ -44,6 +45,28 @@ impl FileSystem {
     /// [`InodeEvent::Moved`](crate::InodeEvent::Moved) here.
     pub fn has_unordered_move(&self) -> bool {
         self.shared.client.has_unordered_move()
+    }
+
+    /// Whether `inode` has another owner than `owner`, or is a directory that has moved from `location`. Revokes no lock, and so
+    /// can miss other clients' uncommitted changes.
+    pub async fn has_committed_change(
+        &self,
+        inode: InodeNumber,
+        owner: Option<Owner>,
+        location: Option<(InodeNumber, &OsStr)>,
+    ) -> Result<bool> {
+        let client = &self.shared.client;
+        if owner.is_none() && location.is_none() {
+            return Ok(false);
+        }
+        let Some(bytes) = client.read_without_revoking(&Key::for_inode(inode)).await? else { return Ok(false) };
+        let InodeValue { uid, gid, link_count, .. } = InodeValue::decode(&bytes)?;
+        if owner.is_some_and(|owner| owner != Owner { uid, gid }) {
+            return Ok(true);
+        }
+        let Some((parent, name)) = location.filter(|_| link_count > 0) else { return Ok(false) };
+        let bytes = client.read_without_revoking(&Entry::build_key(parent, name)?).await?;
+        Ok(bytes.as_deref().map(Entry::decode).transpose()?.is_none_or(|entry| entry.inode != inode))
     }
 
     /// Returns the path of `directory`, relative to `root`, or `EXDEV` if it is not below that. Lists the parent of an ancestor only if neither an announced

@@ -24,8 +24,11 @@ pub enum InodeEvent {
     Moved(InodeNumber),
     /// Another client has changed the owner or group of this inode, which is in use or open, and waits.
     OwnerChanged(InodeNumber),
-    /// These inodes, which are in use or open, may have changed without an event.
+    /// These inodes were in use or open at a fence, and may have changed without an event.
     Reconnected(BTreeSet<InodeNumber>),
+    /// The stream to the shard of these inodes, which are in use or open, was replaced. A running client repeats its
+    /// announcements, so only a change by a dead one can have no event, and that change is committed.
+    StreamReplaced(BTreeSet<InodeNumber>),
 }
 
 /// An event, and the message that its end answers.
@@ -53,13 +56,20 @@ struct Notification {
     _inode_use: InodeUse,
 }
 
+/// Selects the event of a recheck.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum RecheckCause {
+    Fence,
+    StreamReplacement,
+}
+
 pub(super) struct Changes {
     /// Unanswered. Each belongs to a call that has not returned or was cancelled.
     announcements: BTreeMap<RequestId, Announcement>,
     /// Unanswered. Each belongs to another client's announcement.
     notifications: BTreeMap<ChangeId, Notification>,
-    /// Set while an `InodeEvent::Reconnected` is unfinished. Has the inodes of the next one.
-    unchecked_inodes: Option<BTreeSet<InodeNumber>>,
+    /// Has an entry for each unfinished recheck, with the inodes of the next one.
+    unchecked_inodes: BTreeMap<RecheckCause, BTreeSet<InodeNumber>>,
     events: mpsc::UnboundedSender<QueuedEvent>,
     /// Taken by `run_inode_events`.
     event_receiver: Option<mpsc::UnboundedReceiver<QueuedEvent>>,
@@ -68,8 +78,8 @@ pub(super) struct Changes {
 impl Default for Changes {
     fn default() -> Self {
         let (events, receiver) = mpsc::unbounded_channel();
-        let (announcements, notifications) = Default::default();
-        Self { announcements, notifications, unchecked_inodes: None, events, event_receiver: Some(receiver) }
+        let (announcements, notifications, unchecked_inodes) = Default::default();
+        Self { announcements, notifications, unchecked_inodes, events, event_receiver: Some(receiver) }
     }
 }
 
@@ -80,13 +90,16 @@ impl Changes {
     }
 
     /// The streams to many shards open together, so their events are merged.
-    pub fn queue_recheck(&mut self, inodes: impl IntoIterator<Item = InodeNumber>) {
-        let inodes = BTreeSet::from_iter(inodes);
-        if let Some(unchecked) = &mut self.unchecked_inodes {
+    pub fn queue_recheck(&mut self, cause: RecheckCause, inodes: BTreeSet<InodeNumber>) {
+        if let Some(unchecked) = self.unchecked_inodes.get_mut(&cause) {
             unchecked.extend(inodes);
         } else if !inodes.is_empty() {
-            self.unchecked_inodes = Some(BTreeSet::new());
-            self.queue_event(InodeEvent::Reconnected(inodes), None);
+            self.unchecked_inodes.insert(cause, BTreeSet::new());
+            let event = match cause {
+                RecheckCause::Fence => InodeEvent::Reconnected(inodes),
+                RecheckCause::StreamReplacement => InodeEvent::StreamReplaced(inodes),
+            };
+            self.queue_event(event, None);
         }
     }
 
@@ -129,14 +142,18 @@ impl Shared {
 
     async fn handle_inode_event(&self, (event, answered_id): QueuedEvent) {
         let is_move_request = matches!(event, InodeEvent::MoveRequested(_));
-        let is_recheck = matches!(event, InodeEvent::Reconnected(_));
+        let recheck_cause = match event {
+            InodeEvent::Reconnected(_) => Some(RecheckCause::Fence),
+            InodeEvent::StreamReplaced(_) => Some(RecheckCause::StreamReplacement),
+            _ => None,
+        };
         if let Some(listener) = self.get_listener() {
             listener.handle_inode_event(event).await;
         }
-        if is_recheck {
+        if let Some(cause) = recheck_cause {
             let changes = &mut self.state.lock().inode_uses.changes;
-            let inodes = changes.unchecked_inodes.take().unwrap_or_default();
-            changes.queue_recheck(inodes);
+            let inodes = changes.unchecked_inodes.remove(&cause).unwrap_or_default();
+            changes.queue_recheck(cause, inodes);
         }
         let Some(id) = answered_id else { return };
         let mut state = self.state.lock();

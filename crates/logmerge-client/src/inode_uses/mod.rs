@@ -9,13 +9,14 @@ mod changes;
 mod move_locks;
 mod table;
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use logmerge_format::{InodeGroup, InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::{ClientChangeMessage, LockMode, ServerChangeMessage, UsedInodes};
 use rangemap::RangeInclusiveSet;
 
-use self::changes::Changes;
+use self::changes::{Changes, RecheckCause};
 pub use self::changes::InodeEvent;
 pub(crate) use self::changes::run_inode_events;
 pub use self::move_locks::MoveLock;
@@ -36,6 +37,8 @@ pub(crate) struct InodeUses {
     move_locks: MoveLocks,
     /// The inodes of this client's groups whose exclusive lock it has never given up.
     private_inodes: RangeInclusiveSet<u64>,
+    /// The inodes that were in use or open at the last fence, and whose shard has had no report since.
+    fenced_inodes: BTreeSet<InodeNumber>,
 }
 
 impl InodeUses {
@@ -48,9 +51,10 @@ impl InodeUses {
     }
 
     /// Returns the state for the next client id, which holds no lock.
-    pub fn reset_registration(&mut self) -> Self {
+    pub fn reset_registration(&mut self, open_inodes: Vec<InodeNumber>) -> Self {
         self.table.lock().record_release(InodeNumber(0)..=InodeNumber(u64::MAX));
-        Self { private_inodes: RangeInclusiveSet::new(), ..std::mem::take(self) }
+        let fenced_inodes = self.table.lock().list_reported_inodes().into_iter().chain(open_inodes).collect();
+        Self { private_inodes: RangeInclusiveSet::new(), fenced_inodes, ..std::mem::take(self) }
     }
 }
 
@@ -159,7 +163,10 @@ impl State {
         self.repeat_announcements(&is_reported);
         let used_inodes = self.inode_uses.table.lock().list_reported_inodes();
         let inodes = used_inodes.into_iter().chain(self.process.open_inodes.to_vec());
-        self.inode_uses.changes.queue_recheck(inodes.filter(|inode| is_reported(*inode)));
+        let InodeUses { changes, fenced_inodes, .. } = &mut self.inode_uses;
+        let inodes = inodes.filter(|inode| is_reported(*inode) && !fenced_inodes.contains(inode));
+        changes.queue_recheck(RecheckCause::StreamReplacement, inodes.collect());
+        changes.queue_recheck(RecheckCause::Fence, fenced_inodes.extract_if(.., |inode| is_reported(*inode)).collect());
     }
 
     /// When this client received the oldest change or request for a move that it has not answered.

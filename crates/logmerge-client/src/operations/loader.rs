@@ -8,7 +8,7 @@ use logmerge_btree::NodeReader;
 use logmerge_format::{
     BlockError, BlockId, Chunk, DirectoryTimeValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange,
 };
-use logmerge_rpc::messages::{ClientLockMessage, View};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, View};
 use logmerge_runtime::HashSet;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -21,7 +21,7 @@ use crate::locks::get_view_bounds;
 use crate::operations::runner::{OperationId, UnlockedTime};
 use crate::shards::ShardRequest;
 use crate::state::State;
-use crate::{ClientError, ViewReader};
+use crate::{Client, ClientError, ViewReader};
 
 /// Loads of one operation that run concurrently.
 const LOAD_CONCURRENCY: usize = 64;
@@ -75,6 +75,25 @@ pub(crate) fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError
         _ => Ok(()),
     };
     result.map_err(|source| ClientError::InvalidItem { key: key.clone(), source })
+}
+
+impl Client {
+    /// Reads `key` under its lock if this client holds that, and otherwise its committed value. So it revokes no lock, and can
+    /// miss other clients' uncommitted changes. Not for directory times or chunks.
+    pub async fn read_without_revoking(&self, key: &Key) -> Result<Option<Bytes>, ClientError> {
+        let (shared, range) = (&self.shared, get_required_range(key));
+        if shared.state.lock().locks.is_held(&range, LockMode::Shared) {
+            return self.run(|operation| Ok(operation.get(key, LockMode::Shared)?)).await;
+        }
+        let mut retries = ReadRetries::default();
+        loop {
+            let view = shared.fetch_view(&range).await?;
+            match shared.read_value(&shared.nodes, &view, key).await {
+                Err(ClientError::Read(error)) => retries.wait_for_retry(shared, error).await?,
+                result => return result,
+            }
+        }
+    }
 }
 
 impl Shared {

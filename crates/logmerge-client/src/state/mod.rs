@@ -115,11 +115,12 @@ impl State {
     /// Discards everything that belongs to the fenced client id, and returns the lost advisory locks.
     pub fn reset_registration(&mut self) -> Vec<AdvisoryLock> {
         self.process.lease.clear_expiry();
+        let open_inodes = self.process.open_inodes.to_vec();
         let rejoining = Self {
             // A record may have applied unanswered, and the view of a listing outlives the fence.
             last_commit_tick: self.advance_tick(),
             process: std::mem::take(&mut self.process),
-            inode_uses: self.inode_uses.reset_registration(),
+            inode_uses: self.inode_uses.reset_registration(open_inodes),
             lock_attempts: std::mem::take(&mut self.lock_attempts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };

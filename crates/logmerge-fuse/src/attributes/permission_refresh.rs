@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::{Duration, Instant};
 
-use logmerge_fs::{Attributes, FileSystem, InodeNumber, Result};
+use logmerge_fs::{Attributes, FileSystem, InodeNumber, Owner, Result};
 use rustix::fs::{AtFlags, StatxFlags};
 
 use super::KernelAttributes;
@@ -189,6 +189,12 @@ impl KernelAttributes {
             true
         };
         wait_until(try_invalidate).await
+    }
+
+    /// The owner in the last reply for `inode`, unless that has left the table.
+    pub fn get_replied_owner(&self, inode: InodeNumber) -> Option<Owner> {
+        let [_, uid, gid] = self.permissions.inodes.lock_shard(inode).get(&inode)?.permissions?;
+        Some(Owner { uid, gid })
     }
 
     /// Whether the kernel's checks of `inode` may use an old mode or owner.

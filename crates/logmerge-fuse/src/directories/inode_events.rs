@@ -49,6 +49,14 @@ impl KernelDirectories {
                 self.recheck_inodes(&inodes).await;
                 self.recheck_locations(&inodes).await;
             }
+            InodeEvent::StreamReplaced(inodes) => {
+                self.lookup_barrier.start_notification().await;
+                let inodes = self.find_changed_inodes(inodes).await;
+                if !inodes.is_empty() {
+                    self.recheck_inodes(&inodes).await;
+                    self.recheck_locations(&inodes).await;
+                }
+            }
         }
     }
 
@@ -65,6 +73,19 @@ impl KernelDirectories {
                 drop(guard);
             });
         }
+    }
+
+    /// Takes no lock. After a failover, a lock request would get the clients fenced that have not reconnected yet.
+    async fn find_changed_inodes(&self, inodes: BTreeSet<InodeNumber>) -> BTreeSet<InodeNumber> {
+        let mut changed_inodes = BTreeSet::new();
+        for inode in inodes {
+            let (owner, location) = (self.attributes.get_replied_owner(inode), self.locations.get_location(inode));
+            let location = location.as_ref().map(|(parent, name)| (*parent, name.as_os_str()));
+            if self.file_system.has_committed_change(inode, owner, location).await.unwrap_or(true) {
+                changed_inodes.insert(inode);
+            }
+        }
+        changed_inodes
     }
 
     /// Updates those of `inodes` that are open, working directories, or ancestors of such directories.

@@ -372,7 +372,8 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        if now >= self.last_sweep.1 + self.lease_duration / 4 {
+        // A sweep would take the open files of an unreported client for closed, and its lock requests would get that client fenced.
+        if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported_ids.is_empty() {
             self.request_orphan_sweep(now);
         }
 
