@@ -48,6 +48,8 @@ pub enum StoreRequest {
     Confirm { generation_nonce: u64, epoch: u64, segment_id: SegmentId },
     /// Answered by `BlockRange`.
     ReadRange { id: BlockId, bytes: std::ops::Range<u32> },
+    /// A `Fetch` that is answered by `Checksums`, in request order.
+    FetchChecksums { generation_nonce: u64, ids: Vec<BlockId> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -60,6 +62,8 @@ pub enum StoreResponse {
     BlockIndexes(Vec<RoaringBitmap>),
     /// Not verified. `None` after any failure, whose cause a `Read` reports.
     BlockRange(Option<Bytes>),
+    /// `None` for a block that is absent, corrupt or unreadable.
+    Checksums(Vec<Option<u64>>),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +79,10 @@ pub enum ReadResult {
 }
 
 impl ReadResult {
+    pub fn get_checksum(&self) -> Option<u64> {
+        if let Self::Found(block) = self { Some(block.checksum) } else { None }
+    }
+
     pub fn is_disk_error(&self) -> bool {
         matches!(self, Self::Unreadable | Self::BadSector)
     }

@@ -20,7 +20,7 @@ use roaring::RoaringBitmap;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use self::connection::StoreConnection;
+pub(crate) use self::connection::StoreConnection;
 pub use self::segment_writer::{SegmentAllocator, SegmentWriter};
 use crate::protocol::{MAX_LISTED_SEGMENTS, StoreRequest, StoreResponse};
 
@@ -106,7 +106,7 @@ impl BlockClient {
         self.0.generation_nonce.store(generation_nonce, Ordering::SeqCst);
     }
 
-    fn get_generation_nonce(&self) -> u64 {
+    pub(crate) fn get_generation_nonce(&self) -> u64 {
         self.0.generation_nonce.load(Ordering::SeqCst)
     }
 

@@ -1,6 +1,10 @@
 //! Copies missing and corrupt blocks from peers, at `repair_rate`.
+//!
+//! A store that missed a restore under format version 2 has abandoned blocks under live ids, and only a tree's references
+//! show which contents are right. So a block is not copied while two peers have different contents for it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -10,13 +14,14 @@ use tokio::time::Instant;
 
 use super::NodeState;
 use super::missing::{FetchFailures, FetchTask};
-use crate::protocol::{MAX_READ_BLOCKS, ReadResult, RequestError, StoreResponse, select_valid_blocks};
+use crate::client::StoreConnection;
+use crate::protocol::{Block, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse, select_valid_blocks};
 
 /// Bounds the buffers to `MAX_CONCURRENT_FETCHES` responses of at most 16 MiB.
 const MAX_CONCURRENT_FETCHES: usize = 8;
 
 pub(super) async fn run_fetcher(state: Arc<NodeState>) {
-    let fetcher = Fetcher { state, next_fetch_time: Instant::now().into() };
+    let fetcher = Fetcher { state, next_fetch_time: Instant::now().into(), has_seen_mismatch: false.into() };
     let state = &fetcher.state;
     let mut next_warning_time = Instant::now();
     loop {
@@ -43,6 +48,8 @@ struct Fetcher {
     state: Arc<NodeState>,
     /// The time at which `repair_rate` covers all bytes fetched so far.
     next_fetch_time: Mutex<Instant>,
+    /// Two peers have had different contents for a block. From then on, a block is copied only if every peer answers.
+    has_seen_mismatch: AtomicBool,
 }
 
 impl Fetcher {
@@ -78,6 +85,49 @@ impl Fetcher {
         *time
     }
 
+    /// Fails if one of `other_peers` has other contents than `source` for one of `blocks`. `has_unavailable_peer` is whether a
+    /// further peer has not answered.
+    async fn compare_checksums(
+        &self,
+        blocks: &[Block],
+        source: &StoreConnection,
+        other_peers: &[&Arc<StoreConnection>],
+        mut has_unavailable_peer: bool,
+    ) -> Result<(), RequestError> {
+        let needs_every_peer = || self.has_seen_mismatch.load(Ordering::Relaxed);
+        let request = StoreRequest::FetchChecksums {
+            generation_nonce: self.state.block_client.get_generation_nonce(),
+            ids: blocks.iter().map(|block| block.id).collect(),
+        };
+        for peer in other_peers {
+            if peer.is_slow() && !needs_every_peer() {
+                has_unavailable_peer = true;
+                continue;
+            }
+            let Ok(StoreResponse::Checksums(checksums)) = peer.call(&request).await else {
+                peer.mark_slow();
+                has_unavailable_peer = true;
+                continue;
+            };
+            let mut pairs = blocks.iter().zip(checksums);
+            if let Some((block, _)) = pairs.find(|(block, checksum)| checksum.is_some_and(|checksum| checksum != block.checksum)) {
+                self.has_seen_mismatch.store(true, Ordering::Relaxed);
+                return Err(RequestError::Unavailable(format!(
+                    "two stores have different contents for one block, so one of them has missed a restore. Stop each in turn \
+                     and run `logmerge fsck --read-data`. Empty the store without which no block is unreadable (store_ids=[{}, {}], \
+                     segment_id={}, block_index={})",
+                    source.store_id, peer.store_id, block.id.segment_id, block.id.block_index
+                )));
+            }
+        }
+        if has_unavailable_peer && needs_every_peer() {
+            return Err(RequestError::Unavailable(
+                "a peer does not answer, and two peers have had different contents for one block".to_owned(),
+            ));
+        }
+        Ok(())
+    }
+
     /// Adds to `failures` the blocks that no peer returns.
     async fn fetch_blocks(
         &self,
@@ -92,7 +142,7 @@ impl Fetcher {
         let mut has_unavailable_peer = false;
         let leaving_stores = &placement.map.get_group(segment_id).leaving_stores;
         let (mut has_answer, mut is_releasable) = (false, true);
-        for peer in peers {
+        for (peer_index, peer) in peers.iter().enumerate() {
             let response = peer.call(&state.block_client.create_fetch_request(&ids)).await;
             let Ok(StoreResponse::Blocks { results, .. }) = response else {
                 peer.mark_slow();
@@ -108,6 +158,12 @@ impl Fetcher {
             ids.retain(|&id| blocks.iter().all(|block| block.id != id));
             let block_count = blocks.len() as u64;
             let next_fetch_time = self.charge_bytes(blocks.iter().map(|block| block.contents.len()).sum());
+            if !blocks.is_empty()
+                && let Err(error) = self.compare_checksums(&blocks, peer, &peers[peer_index + 1..], has_unavailable_peer).await
+            {
+                tokio::time::sleep_until(next_fetch_time).await;
+                return Err(error);
+            }
             state.storage.write_blocks(blocks).await?;
             state.fetched_blocks.inc_by(block_count);
             tokio::time::sleep_until(next_fetch_time).await;

@@ -10,7 +10,7 @@ use tokio::task::JoinSet;
 
 use super::NodeState;
 use crate::protocol::{
-    Block, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, RequestError, StoreRequest, StoreResponse, StoreResult,
+    Block, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse, StoreResult,
 };
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
@@ -43,6 +43,8 @@ fn check_id_count(id_count: usize, max_count: usize) -> Result<(), RequestError>
 
 async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult {
     state.check_index()?;
+    let build_response =
+        |results| StoreResponse::Blocks { results, map_epoch: state.highest_epoch.load(Ordering::SeqCst) };
     match request {
         StoreRequest::Write { generation_nonce, epoch, blocks } => {
             check_registration(state)?;
@@ -66,11 +68,16 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
             Ok(StoreResponse::BlockIndexes(vec![state.storage.list_intact_blocks(segment_id)]))
         }
         StoreRequest::Read(ids) => {
-            read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES).await
+            read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES).await.map(build_response)
         }
         StoreRequest::Fetch { generation_nonce, ids } => {
             state.check_generation(generation_nonce)?;
-            read_blocks(state, ids, state.get_lease()).await
+            read_blocks(state, ids, state.get_lease()).await.map(build_response)
+        }
+        StoreRequest::FetchChecksums { generation_nonce, ids } => {
+            state.check_generation(generation_nonce)?;
+            let results = read_blocks(state, ids, state.get_lease()).await?;
+            Ok(StoreResponse::Checksums(results.iter().map(ReadResult::get_checksum).collect()))
         }
         StoreRequest::ReadRange { id, bytes } => {
             Ok(StoreResponse::BlockRange(state.storage.read_range(id, bytes).await))
@@ -85,7 +92,7 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
 }
 
 /// Fails if the disk returns no block during one `progress_timeout`.
-async fn read_blocks(state: &NodeState, ids: Vec<BlockId>, progress_timeout: Duration) -> StoreResult {
+async fn read_blocks(state: &NodeState, ids: Vec<BlockId>, progress_timeout: Duration) -> Result<Vec<ReadResult>, RequestError> {
     check_id_count(ids.len(), MAX_READ_BLOCKS)?;
     let results = match ids.iter().map(|&id| state.storage.try_read_block(id)).collect() {
         Some(results) => results,
@@ -108,7 +115,7 @@ async fn read_blocks(state: &NodeState, ids: Vec<BlockId>, progress_timeout: Dur
             }
         }
     };
-    Ok(StoreResponse::Blocks { results, map_epoch: state.highest_epoch.load(Ordering::SeqCst) })
+    Ok(results)
 }
 
 fn check_registration(state: &NodeState) -> Result<(), RequestError> {
