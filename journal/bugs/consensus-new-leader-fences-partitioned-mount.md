@@ -14,6 +14,6 @@ Every such early transfer counts against the server's `TransferLimiter`. So if n
 A client that no request waits for [has its 18 leases](known-k16-slow-rotation-fences-unawaited-mount.md).
 
 **Tests.** The script, and three tests in `logmerge-testkit/tests/leadership.rs`: with a waiter and a dead client, with one common server, and with none.
-`renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies` cut its lock holder off from the leader only, and relied on this fence. It now cuts it off from every node.
+`renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies` relied on this fence, and needed [another fix](checks-retry-lock-test-lost-its-partition.md).
 
 **Cost.** If no server reaches all clients, a wait for one of them includes up to one transfer for each server; the test allows four leases for three servers. The wire protocol changes.

@@ -1,12 +1,16 @@
-# A mount that gets its new credentials late is fenced if another one waits for it
+# A mount that got its new credentials late lost its uncommitted writes
 
-Open. Part of K16. In `known/k16-slow-rotation-fences-mount`, one mount gets its file three leases after the others, and loses an uncommitted write that another mount reads.
-The case without a waiter [is fixed](known-k16-slow-rotation-fences-unawaited-mount.md).
+Part of K16. In `known/k16-slow-rotation-fences-mount`, one mount gets its file three leases after the others, and lost an uncommitted write that another mount read.
+The case without a waiter has [its own entry](known-k16-slow-rotation-fences-unawaited-mount.md).
 
-**Cause.** `Transport::replace_credentials` ends every connection and refuses the old credentials, since they may have leaked. To the servers and stores, that mount is cut off.
+**Cause.** `Transport::replace_credentials` ends every connection and refuses the old credentials, since they may have leaked. To the servers and stores, that mount is cut off, and a reader must not wait for it for over 1.1 leases.
 
-**No fix keeps the other promises.** The reader must return within 1.1 leases, and must see the write unless its client is fenced. Without a fence, the write therefore has to leave the mount before its file arrives.
-Until then the mount has only what the holder of a leaked `client.pem` has, an open connection included. So any path for that write, or for sending it the new credentials, is open to that holder too. But a running node must end its connections and
-refuse the old credentials within a tenth of a lease.
+**Rejected.** Any path for the late mount's writes is also open to the holder of a leaked `client.pem`. One commit before the switch would lose the next write.
 
-A commit of every client just before the switch would pass the script, but lose the next write in the same way. A rotation that first distributes the new files would need a new command.
+**Fix.** The fence stays, but has no write to lose. Before it replaces a file, `credentials rotate` sends `AnnounceRotation` under the old credentials, and waits until each connected client has committed.
+From then on a mount commits each change before it returns, and every client has no commit interval. That ends at the first renewal under new credentials, or after an hour.
+
+**Limits.** The fence still takes file locks, unwritten stores through a mapping, and a library client's latest changes. If no leader accepts the old credentials, the command warns and rotates without the announcement.
+
+**Tests.** The script, and `known/k16-slow-rotation-loses-later-writes`, in which the previous build lost all 55,765 acknowledged bytes.
+**Cost.** One commit for each change during a rotation. The command waits for up to 10 s. The wire protocol changes.

@@ -8,6 +8,6 @@ three leases late. It lost an uncommitted write, although a client that nobody w
 **Fix.** They count only requests: a deferred message, a lock request or a deletion that the reservation blocks, and a credit request that does not fit beside the unreported credit.
 The lease still runs from the start of the term, so a later request waits no longer than before.
 
-**Limit.** Another mount's [background requests](consensus-failover-fences-unawaited-mount.md) count too.
+Another mount's [background requests](consensus-failover-fences-unawaited-mount.md) needed a further fix.
 
 **Test.** The script. **Cost.** In an idle cluster, a dead client stays registered for 18 leases after a failover. Its shards count as recovering meanwhile, so no host is added.

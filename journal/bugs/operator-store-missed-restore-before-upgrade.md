@@ -10,4 +10,4 @@ A tester (a model) found it, with a script that needs the previous release. The 
 
 **Test.** `record_without_a_nonce_has_diverged_if_its_generation_was_verified`. **Cost.** None.
 
-**Limit.** A restore that version 2 itself served is not detected, since nothing distinguishes the two histories.
+**Limit.** A restore that version 2 itself served is [detected only by a repair](operator-store-missed-restore-under-version-2.md).

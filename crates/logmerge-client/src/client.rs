@@ -158,6 +158,11 @@ impl Client {
         &self.shared.transport
     }
 
+    /// Whether a replacement of the credentials may cut this client off. A change should then be committed before it is acknowledged.
+    pub fn is_rotation_pending(&self) -> bool {
+        self.shared.state.read().process.rotation.is_some()
+    }
+
     /// Returns `None` while the client rejoins after a fence.
     pub fn get_client_id(&self) -> Option<logmerge_format::ClientId> {
         self.shared.state.read().client_id

@@ -20,6 +20,11 @@ pub(crate) fn record_tracked_change(transaction: &TransactionHandle) {
 }
 
 impl FileSystem {
+    /// Whether `credentials rotate` may cut this client off. A change should then be committed before it is acknowledged.
+    pub fn is_rotation_pending(&self) -> bool {
+        self.shared.client.is_rotation_pending()
+    }
+
     /// Commits the changes that the enclosing [`track_changes`] has recorded. Fails with `EIO` only if a fence lost one of them.
     pub async fn commit_tracked_changes(&self) -> Result<()> {
         self.commit_transactions(CALL_TRANSACTIONS.try_with(RefCell::take).unwrap_or_default()).await

@@ -59,7 +59,9 @@ impl FileSystem {
         if owner.is_none() && location.is_none() {
             return Ok(false);
         }
-        let Some(bytes) = client.read_without_revoking(&Key::for_inode(inode)).await? else { return Ok(false) };
+        let Some(bytes) = client.read_without_revoking(&Key::for_inode(inode)).await? else {
+            return Ok(false);
+        };
         let InodeValue { uid, gid, link_count, .. } = InodeValue::decode(&bytes)?;
         if owner.is_some_and(|owner| owner != Owner { uid, gid }) {
             return Ok(true);

@@ -97,6 +97,11 @@ impl Transport {
         is_new
     }
 
+    /// Returns a flag that is set when the current credentials are replaced.
+    pub(crate) fn get_revocation_flag(&self) -> Arc<AtomicBool> {
+        self.0.credentials.lock().1.clone()
+    }
+
     /// Returns the current credentials, and `stream` as one that fails once they are replaced.
     fn bind_credentials(&self, stream: Box<dyn ByteStream>) -> (Box<dyn ByteStream>, Credentials) {
         let (credentials, is_revoked) = self.0.credentials.lock().clone();

@@ -122,7 +122,7 @@ impl Command {
             Self::Clients(arguments) => clients::run(arguments, options).await,
             Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),
             Self::DiscardLostMetadata(arguments) => discard::run(arguments, options).await,
-            Self::Credentials(arguments) => credentials::run(arguments, options),
+            Self::Credentials(arguments) => credentials::run(arguments, options).await,
             Self::Recover(arguments) => recover::run(arguments, options).await,
         }
     }

@@ -1,8 +1,8 @@
 """After a failover, a mount that is cut off loses its uncommitted writes although no call waits for it.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--alone]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--alone] [--orphan]
 The other mount is idle: a process there has an unrelated file open. With --control the leader is not killed.
-With --alone it is killed, and the other mount is unmounted first.
+With --alone it is killed, and the other mount is unmounted first. With --orphan the cut-off mount has a removed file open.
 """
 
 import os
@@ -37,6 +37,9 @@ def run_test(binary, directory, is_control):
         os.kill(holder_id, signal.SIGKILL)
         wait_for_exit(holder_id, 5)
         cluster.stop_nodes("mount-1")
+    if "--orphan" in sys.argv:
+        os.open(partitioned_mount / "temporary", os.O_RDWR | os.O_CREAT)
+        os.unlink(partitioned_mount / "temporary")
     write_synced_file(partitioned_mount / "file", b"old")
     time.sleep(LEASE_SECONDS)
     write_file(partitioned_mount / "file", b"new")

@@ -16,9 +16,9 @@ use logmerge_format::{InodeGroup, InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::{ClientChangeMessage, LockMode, ServerChangeMessage, UsedInodes};
 use rangemap::RangeInclusiveSet;
 
-use self::changes::{Changes, RecheckCause};
 pub use self::changes::InodeEvent;
 pub(crate) use self::changes::run_inode_events;
+use self::changes::{Changes, RecheckCause};
 pub use self::move_locks::MoveLock;
 use self::move_locks::MoveLocks;
 use self::table::SharedUseTable;
@@ -166,7 +166,10 @@ impl State {
         let InodeUses { changes, fenced_inodes, .. } = &mut self.inode_uses;
         let inodes = inodes.filter(|inode| is_reported(*inode) && !fenced_inodes.contains(inode));
         changes.queue_recheck(RecheckCause::StreamReplacement, inodes.collect());
-        changes.queue_recheck(RecheckCause::Fence, fenced_inodes.extract_if(.., |inode| is_reported(*inode)).collect());
+        changes.queue_recheck(
+            RecheckCause::Fence,
+            fenced_inodes.extract_if(.., |inode| is_reported(*inode)).collect(),
+        );
     }
 
     /// When this client received the oldest change or request for a move that it has not answered.

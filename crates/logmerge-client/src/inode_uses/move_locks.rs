@@ -81,6 +81,8 @@ pub(super) struct MoveLocks {
     local: BTreeMap<HybridTime, LocalPhase>,
     requests: BTreeMap<RequestId, MoveRequest>,
     remote: BTreeMap<ChangeId, RemoteMove>,
+    /// The last retry lock during which a move was accepted out of order. It defers no further move.
+    expired_retry_time: Option<HybridTime>,
 }
 
 impl MoveLocks {
@@ -338,16 +340,26 @@ impl State {
     pub(super) fn accept_remote_moves(&mut self) {
         let (now, client_id) = (self.get_monotonic_time(), self.client_id.unwrap_or_default());
         let max_deferral = self.environment.settings.lease * MAX_DEFERRAL_LEASES;
-        let MoveLocks { local, remote, .. } = &mut self.inode_uses.move_locks;
+        let MoveLocks { local, remote, expired_retry_time, .. } = &mut self.inode_uses.move_locks;
         let mut accepted_ids = Vec::new();
         for (id, remote) in remote.iter_mut().filter(|(_, remote)| remote.phase == RemotePhase::Deferred) {
             let has_precedence = |(time, phase): (&HybridTime, &LocalPhase)| {
                 *phase == LocalPhase::Retrying
                     || *phase != LocalPhase::Suspended && (*time, client_id) < (remote.time, id.client_id)
             };
+            let is_expired = |(time, phase): (&HybridTime, &LocalPhase)| {
+                *phase == LocalPhase::Retrying && Some(*time) == *expired_retry_time
+            };
             remote.phase = match local.iter().any(has_precedence) {
                 false => RemotePhase::Accepted,
-                true if now >= remote.received_time + max_deferral => RemotePhase::AcceptedOutOfOrder,
+                true if now >= remote.received_time + max_deferral => {
+                    let retry = local.iter().find(|(_, phase)| **phase == LocalPhase::Retrying);
+                    *expired_retry_time = retry.map(|(time, _)| *time);
+                    RemotePhase::AcceptedOutOfOrder
+                }
+                true if local.iter().filter(|lock| has_precedence(*lock)).all(is_expired) => {
+                    RemotePhase::AcceptedOutOfOrder
+                }
                 true => continue,
             };
             accepted_ids.push(*id);

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
 use logmerge_rpc::messages::{ClientMessage, ServerMessage};
-use logmerge_rpc::{Receiver, RpcError, Sender, Service};
+use logmerge_rpc::{PendingRotation, Receiver, RpcError, Sender, Service};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -259,6 +259,7 @@ async fn run_stream(
     let mut unanswered_renewal_count = 1;
     let mut search: Option<BoxFuture<'_, LeaderConnection>> = None;
     let mut relay_search: Option<BoxFuture<'_, LeaderConnection>> = None;
+    let mut rotation_commit: Option<BoxFuture<'_, ()>> = None;
     let mut relay_timer = std::pin::pin!(sleep(lease / RELAY_CHECKS_PER_LEASE));
     let mut silent_check_count = 0;
     let mut progress_count = shared.blocks.get_write_progress_count();
@@ -312,6 +313,12 @@ async fn run_stream(
                     Ok(ServerMessage::LeaseRenewed { sent_at, leader_time }) => {
                         (unanswered_renewal_count, search) = (0, None);
                         state.renew_lease(sent_at, leader_time);
+                        state.process.rotation.take_if(|rotation| rotation.get_remaining_time(sent_at).is_none());
+                    }
+                    Ok(ServerMessage::RotationAnnounced(timeout)) => {
+                        state.process.rotation = Some(PendingRotation::new(&shared.transport, timeout));
+                        let transaction = state.start_commit();
+                        rotation_commit = Some(async move { _ = transaction.wait_for_commit().await }.boxed());
                     }
                     Ok(ServerMessage::Ready) => {
                         let delay = choose_delay(shared, lease);
@@ -344,6 +351,10 @@ async fn run_stream(
                 if silent_check_count == SILENT_RELAY_CHECKS {
                     relay_search = Some(find_leader(shared, |_| None).boxed());
                 }
+            }
+            Some(()) = OptionFuture::from(rotation_commit.as_mut()) => {
+                rotation_commit = None;
+                shared.state.lock().send(ClientMessage::RotationPrepared);
             }
             Ok(()) = leader_hints.changed() => {
                 if leader_hints.borrow().is_some_and(|index| index as usize != server_index) {

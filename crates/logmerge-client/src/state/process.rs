@@ -3,6 +3,7 @@
 use std::sync::Weak;
 
 use logmerge_format::Sequence;
+use logmerge_rpc::PendingRotation;
 use logmerge_rpc::messages::{RaftPosition, WitnessRecord};
 
 use super::hybrid_clock::HybridClock;
@@ -27,6 +28,8 @@ pub(crate) struct ProcessState {
     pub lease: Lease,
     /// From the last `Opened`, advanced by each later view, allocation and commit.
     pub last_position: Option<WitnessRecord>,
+    /// Set from its announcement until the first renewal after its end.
+    pub rotation: Option<PendingRotation>,
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,
     lifecycle: Lifecycle,

@@ -121,8 +121,14 @@ async fn idle_client_sends_nothing_to_the_shards() {
     let (cluster, [client]) = start_sharded_cluster().await;
     increment_items(&client, &find_keys::<2>(&cluster, HOST).await).await;
     sleep(SECOND * 30).await;
-    let batch_count = get_counter(&client, "rpc_sent_batches");
+    let count_server_messages = || cluster.sum_counters()["session_messages"];
+    let (batch_count, message_count) = (get_counter(&client, "rpc_sent_batches"), count_server_messages());
     sleep(SECOND * 20).await;
+    assert_eq!(
+        count_server_messages() - message_count,
+        20,
+        "the leader and the shards get one renewal a second"
+    );
     assert_eq!(
         get_counter(&client, "rpc_sent_batches") - batch_count,
         20 + 2 * 3,

@@ -132,3 +132,32 @@ async fn acl_item_without_its_inode_flag_is_not_listed() {
     assert_eq!(get_errno(client.get_xattr(inode, name).await), libc::ENODATA);
     assert_eq!(client.list_xattrs(inode).await.unwrap(), ["user.name"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn committed_change_is_found_without_a_lock() {
+    let (cluster, [writer, reader]) = start_cluster().await;
+    let moved = writer.create_dir("old").await.unwrap();
+    let (kept, removed) =
+        (writer.create_dir("kept").await.unwrap(), writer.create_dir("removed").await.unwrap());
+    writer.commit().await.unwrap();
+    writer.rename_path("old", "new").await.unwrap();
+    writer.rmdir(ROOT, "removed").await.unwrap();
+    writer.commit().await.unwrap();
+    cluster.network().isolate_host("client-0");
+    let revocation_count = cluster.sum_counters()["lock_revocations"];
+    for (inode, uid, name, expected) in [
+        (moved, 0, "old", true),
+        (moved, 0, "new", false),
+        (kept, 0, "kept", false),
+        (kept, 1, "kept", true),
+        (removed, 0, "removed", false),
+    ] {
+        let (owner, location) = (logmerge_fs::Owner { uid, gid: 0 }, (ROOT, name.as_ref()));
+        assert_eq!(
+            reader.has_committed_change(inode, Some(owner), Some(location)).await,
+            Ok(expected),
+            "name={name}, uid={uid}"
+        );
+    }
+    assert_eq!(cluster.sum_counters()["lock_revocations"], revocation_count);
+}

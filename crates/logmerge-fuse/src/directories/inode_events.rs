@@ -79,7 +79,8 @@ impl KernelDirectories {
     async fn find_changed_inodes(&self, inodes: BTreeSet<InodeNumber>) -> BTreeSet<InodeNumber> {
         let mut changed_inodes = BTreeSet::new();
         for inode in inodes {
-            let (owner, location) = (self.attributes.get_replied_owner(inode), self.locations.get_location(inode));
+            let (owner, location) =
+                (self.attributes.get_replied_owner(inode), self.locations.get_location(inode));
             let location = location.as_ref().map(|(parent, name)| (*parent, name.as_os_str()));
             if self.file_system.has_committed_change(inode, owner, location).await.unwrap_or(true) {
                 changed_inodes.insert(inode);

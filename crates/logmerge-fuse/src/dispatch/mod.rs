@@ -163,10 +163,11 @@ impl Adapter {
         from_node_id(node_id, self.state.own_mount.root())
     }
 
-    /// Whether an unmount may send no request, and so must find every change committed.
+    /// Whether an unmount may send no request, or a rotation may cut the mount off, so that every change must be committed.
     fn must_commit_changes(&self) -> bool {
         self.commit_policy == CommitPolicy::EveryChange
             || self.state.bind_mounts.has_bind_mount(&self.state.own_mount)
+            || self.state.file_system.is_rotation_pending()
     }
 
     /// `EAGAIN` makes `fuser` ask again later, by when a fatal signal may have followed this one.

@@ -86,6 +86,8 @@ pub enum ServerRequest {
     FenceAllClients,
     /// Administrators. Answered by `Done`.
     FreeLeakedBlocks(Vec<LeakedBlocks>),
+    /// Administrators. Sends `RotationAnnounced` to the clients. Answered by `Done` once each connected one has committed.
+    AnnounceRotation,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -110,6 +110,8 @@ pub enum ClientMessage {
     /// The result of the client's latest probe of all stores. It only affects the status.
     SetUnreachableStores(Vec<StoreId>),
     Advisory(ClientAdvisoryMessage),
+    /// Answers `RotationAnnounced` when the client's earlier changes are committed.
+    RotationPrepared,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -184,6 +186,9 @@ pub enum ServerMessage {
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
     Advisory(ServerAdvisoryMessage),
+    /// The credentials are about to be replaced, which may cut the client off. It must keep no change uncommitted for this
+    /// long, or until it has a session under new credentials.
+    RotationAnnounced(Duration),
 }
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));

@@ -40,6 +40,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | DiscardNodes(_)
         | FreeLeakedBlocks(_)
         | FenceAllClients
+        | AnnounceRotation
         | ListContendedDirectories => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
@@ -243,6 +244,10 @@ impl Leader {
                     self.leadership.read(|state| state.round.count_discarded_nodes() > 0);
                 self.sessions.fence_all_clients().await;
                 self.propose_command(Command::SetNeedsDiscardFence(has_discarded_nodes)).await?;
+                ServerResponse::Done
+            }
+            ServerRequest::AnnounceRotation => {
+                self.sessions.announce_rotation().await.map_err(ServerError::Rejected)?;
                 ServerResponse::Done
             }
             ServerRequest::ListClients => {

@@ -23,7 +23,7 @@ use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS, ServerMessage,
     StorePartition,
 };
-use logmerge_rpc::{StreamReceiver, StreamSender};
+use logmerge_rpc::{PendingRotation, StreamReceiver, StreamSender, Transport};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -40,9 +40,12 @@ use crate::shards::ShardCoordinator;
 use crate::state::{ClusterState, Command, Output};
 
 const TIMER_TICKS_PER_LEASE: u32 = 100;
+/// The time in which a rotation's files are expected to reach every machine.
+const ROTATION_TIMEOUT: Duration = Duration::from_secs(3600);
 
 struct Context {
     environment: Environment,
+    transport: Transport,
     leadership: Leadership<ClusterState>,
     state: Mutex<SoftState>,
     cluster_state: StateReader<ClusterState>,
@@ -217,6 +220,7 @@ impl SessionService {
         let state = SoftState::new(&environment.settings, registered.keys().copied().collect(), now);
         let context = Arc::new(Context {
             state: Mutex::new(state),
+            transport: server.transport.clone(),
             cluster_state: server.state.clone(),
             shards,
             witnesses,
@@ -275,6 +279,27 @@ impl SessionService {
         context.leases.lock().values().for_each(|lease| lease.lock().stop_renewals());
         while !context.leases.lock().is_empty() {
             tokio::time::sleep(context.environment.settings.get_retry_base() / TIMER_TICKS_PER_LEASE).await;
+        }
+    }
+
+    /// Makes the clients commit each change until they have new credentials. Fails if one has not committed its earlier changes
+    /// before the request would time out.
+    pub async fn announce_rotation(&self) -> Result<(), String> {
+        let (context, retry_base) = (&self.context, self.context.environment.settings.get_retry_base());
+        let (rotation, end_time) = (
+            PendingRotation::new(&context.transport, ROTATION_TIMEOUT),
+            context.get_time() + retry_base * 3 / 4,
+        );
+        context.state.lock().announce_rotation(rotation);
+        loop {
+            let client_ids = context.state.lock().list_unprepared_clients();
+            if client_ids.is_empty() {
+                return Ok(());
+            }
+            if context.get_time() >= end_time {
+                return Err(format!("clients have not committed (client_ids={client_ids:?})"));
+            }
+            tokio::time::sleep(retry_base / TIMER_TICKS_PER_LEASE).await;
         }
     }
 

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, StoreId, TreeId};
+use logmerge_rpc::PendingRotation;
 use logmerge_rpc::messages::{
     AdvisoryAction, ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport, ShardMap, StoreStall,
 };
@@ -82,6 +83,8 @@ struct ClientState {
     is_cut_off: bool,
     /// From the first blocking request of another client that its advisory locks refused, until the last is no longer repeated.
     advisory_wait: Range<Duration>,
+    /// The client has answered the last `RotationAnnounced`.
+    is_prepared_for_rotation: bool,
 }
 
 impl ClientState {
@@ -92,6 +95,13 @@ impl ClientState {
     /// The start of the client's stall, if it is cut off from the stores.
     fn get_cut_off_time(&self) -> Option<Duration> {
         self.store_stall.as_ref().filter(|_| self.is_cut_off).map(|(start_time, _)| *start_time)
+    }
+
+    fn announce_rotation(&mut self, rotation: Option<&PendingRotation>, now: Duration) {
+        if let Some(timeout) = rotation.and_then(|rotation| rotation.get_remaining_time(now)) {
+            self.is_prepared_for_rotation = false;
+            self.send_message(ServerMessage::RotationAnnounced(timeout));
+        }
     }
 
     fn is_connected(&self) -> bool {
@@ -122,6 +132,7 @@ pub(super) struct SoftState {
     store_outage_time: Duration,
     /// The client that was last asked to sweep orphans, and when.
     last_sweep: (ClientId, Duration),
+    rotation: Option<PendingRotation>,
 }
 
 impl SoftState {
@@ -141,6 +152,7 @@ impl SoftState {
             advanced_at: now,
             store_outage_time: Duration::ZERO,
             last_sweep: (ClientId::default(), now),
+            rotation: None,
         }
     }
 
@@ -159,6 +171,7 @@ impl SoftState {
                 store_stall: None,
                 is_cut_off: false,
                 advisory_wait: Range::default(),
+                is_prepared_for_rotation: false,
             },
         );
     }
@@ -197,6 +210,7 @@ impl SoftState {
         client.stream_number = Some(stream_number);
         client.outgoing = Some(outgoing);
         client.deferred.clear();
+        client.announce_rotation(self.rotation.as_ref(), self.advanced_at);
         client.set_store_stall(report.store_stall, self.advanced_at);
         self.store_partitions.remove_client(client_id);
         self.admission.replace_client(client_id, report.credit);
@@ -285,6 +299,7 @@ impl SoftState {
             ClientMessage::SetUnreachableStores(store_ids) => {
                 self.store_partitions.replace_report(client_id, &store_ids, self.advanced_at)
             }
+            ClientMessage::RotationPrepared => self.get_client(stream)?.is_prepared_for_rotation = true,
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
@@ -431,6 +446,23 @@ impl SoftState {
             *interrupted = start_time.map(|time| (time, continuation_end)).or(*interrupted);
         }
         self.broadcast_message(&ServerMessage::ShardMap(map));
+    }
+
+    /// Also applies to the streams that open before `rotation` ends.
+    pub fn announce_rotation(&mut self, rotation: PendingRotation) {
+        self.clients
+            .values_mut()
+            .for_each(|client| client.announce_rotation(Some(&rotation), self.advanced_at));
+        self.rotation = Some(rotation);
+    }
+
+    /// The connected clients that have not answered the announcement of a rotation.
+    pub fn list_unprepared_clients(&self) -> Vec<u64> {
+        let clients = self
+            .clients
+            .iter()
+            .filter(|(_, client)| client.is_connected() && !client.is_prepared_for_rotation);
+        clients.map(|(client_id, _)| client_id.0).collect()
     }
 
     pub fn broadcast_message(&self, message: &ServerMessage) {

@@ -133,6 +133,17 @@ fn renames_of_directories_with_different_users_run_in_parallel() {
 
 #[test]
 fn renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies() {
+    check_renames_with_partitioned_holder(|cluster| {
+        cluster.network().partition_one_way("holder", &cluster.find_leader().unwrap().to_host())
+    });
+}
+
+#[test]
+fn renames_finish_if_the_holder_of_the_retry_lock_reaches_no_node() {
+    check_renames_with_partitioned_holder(|cluster| cluster.network().add_partition(Some("holder"), None));
+}
+
+fn check_renames_with_partitioned_holder(partition_holder: fn(&TestCluster)) {
     for delay in (0..100).step_by(11).map(Duration::from_millis) {
         run_scenario(create_options(), async move |Simulation { cluster, .. }| {
             let mounts = start_mounts(cluster, 8, 7).await;
@@ -152,8 +163,7 @@ fn renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies() {
             let holder = FileSystem::connect(transport, Options::default()).await.unwrap();
             let _use = holder.use_inode(holder.resolve_path("0/5").await.unwrap());
             let _lock = holder.lock_moves_for_retry(&[]).await.unwrap();
-            // If it reached a follower, that would become the leader, and the holder would keep the lock.
-            cluster.network().add_partition(Some("holder"), None);
+            partition_holder(cluster);
             rename_all(5..10).await.unwrap();
             cluster.network().heal_partitions();
             _ = holder.close().await;

@@ -15,7 +15,9 @@ use tokio::time::Instant;
 use super::NodeState;
 use super::missing::{FetchFailures, FetchTask};
 use crate::client::StoreConnection;
-use crate::protocol::{Block, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse, select_valid_blocks};
+use crate::protocol::{
+    Block, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse, select_valid_blocks,
+};
 
 /// Bounds the buffers to `MAX_CONCURRENT_FETCHES` responses of at most 16 MiB.
 const MAX_CONCURRENT_FETCHES: usize = 8;
@@ -110,7 +112,9 @@ impl Fetcher {
                 continue;
             };
             let mut pairs = blocks.iter().zip(checksums);
-            if let Some((block, _)) = pairs.find(|(block, checksum)| checksum.is_some_and(|checksum| checksum != block.checksum)) {
+            if let Some((block, _)) =
+                pairs.find(|(block, checksum)| checksum.is_some_and(|checksum| checksum != block.checksum))
+            {
                 self.has_seen_mismatch.store(true, Ordering::Relaxed);
                 return Err(RequestError::Unavailable(format!(
                     "two stores have different contents for one block, so one of them has missed a restore. Stop each in turn \
@@ -159,7 +163,9 @@ impl Fetcher {
             let block_count = blocks.len() as u64;
             let next_fetch_time = self.charge_bytes(blocks.iter().map(|block| block.contents.len()).sum());
             if !blocks.is_empty()
-                && let Err(error) = self.compare_checksums(&blocks, peer, &peers[peer_index + 1..], has_unavailable_peer).await
+                && let Err(error) = self
+                    .compare_checksums(&blocks, peer, &peers[peer_index + 1..], has_unavailable_peer)
+                    .await
             {
                 tokio::time::sleep_until(next_fetch_time).await;
                 return Err(error);

@@ -10,7 +10,8 @@ use tokio::task::JoinSet;
 
 use super::NodeState;
 use crate::protocol::{
-    Block, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse, StoreResult,
+    Block, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse,
+    StoreResult,
 };
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
@@ -67,9 +68,9 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
             state.observe_epoch(epoch)?;
             Ok(StoreResponse::BlockIndexes(vec![state.storage.list_intact_blocks(segment_id)]))
         }
-        StoreRequest::Read(ids) => {
-            read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES).await.map(build_response)
-        }
+        StoreRequest::Read(ids) => read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES)
+            .await
+            .map(build_response),
         StoreRequest::Fetch { generation_nonce, ids } => {
             state.check_generation(generation_nonce)?;
             read_blocks(state, ids, state.get_lease()).await.map(build_response)
@@ -92,7 +93,11 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
 }
 
 /// Fails if the disk returns no block during one `progress_timeout`.
-async fn read_blocks(state: &NodeState, ids: Vec<BlockId>, progress_timeout: Duration) -> Result<Vec<ReadResult>, RequestError> {
+async fn read_blocks(
+    state: &NodeState,
+    ids: Vec<BlockId>,
+    progress_timeout: Duration,
+) -> Result<Vec<ReadResult>, RequestError> {
     check_id_count(ids.len(), MAX_READ_BLOCKS)?;
     let results = match ids.iter().map(|&id| state.storage.try_read_block(id)).collect() {
         Some(results) => results,

@@ -142,6 +142,54 @@ async fn store_fetches_from_the_next_peer_if_a_disk_hangs() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn store_copies_no_block_for_which_its_peers_have_different_contents() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    let backup = (
+        cluster.lock_leader().clone(),
+        Vec::from_iter(cluster.disks.iter().map(|disk| disk.take_snapshot())),
+    );
+    let mut abandoned_writer = cluster.create_writer();
+    for _ in 0..3 {
+        write_blocks(&mut abandoned_writer, 100, 900).await;
+        abandoned_writer.finish_segment();
+    }
+    abandoned_writer.flush().await.unwrap();
+    sleep(LEASE).await;
+    for store_index in 0..3 {
+        cluster.stop_store(store_index).await;
+    }
+    *cluster.lock_leader() = backup.0;
+    for store_index in 0..2 {
+        cluster.disks[store_index as usize].restore_snapshot(&backup.1[store_index as usize]);
+        cluster.start_store(store_index).await;
+    }
+    cluster.wait_until_reconciled().await;
+    let blocks = cluster.publish_segments(3).await;
+    cluster.start_store(2).await;
+    cluster.wait_until_reconciled().await;
+
+    let empty_store = async |cluster: &mut Cluster, store_index: u32| {
+        cluster.stop_store(store_index).await;
+        cluster.disks[store_index as usize].restore_snapshot(&DiskSnapshot::default());
+        cluster.start_store(store_index).await;
+    };
+    empty_store(&mut cluster, 0).await;
+    sleep(3 * LEASE).await;
+    assert!(!cluster.is_reconciled(0));
+    // The store with the right contents is absent during the check that the log advises.
+    cluster.stop_store(1).await;
+    sleep(3 * LEASE).await;
+    assert_eq!(cluster.get_used_bytes(0), 0);
+    cluster.start_store(1).await;
+
+    empty_store(&mut cluster, 2).await;
+    cluster.wait_until_reconciled().await;
+    empty_store(&mut cluster, 1).await;
+    cluster.wait_until_reconciled().await;
+    cluster.assert_readable(&blocks).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn scrub_resumes_at_its_saved_position_after_a_restart() {
     // One batch of 32 blocks takes 8 leases, so a pass takes 80.
     let scrub_rate = logmerge_runtime::ByteSize::b(((64 << 10) as f64 / LEASE.as_secs_f64()) as u64);

@@ -3,13 +3,15 @@
 use std::io::ErrorKind;
 
 use anyhow::Context;
+use logmerge_admin::AdminClient;
 use logmerge_rpc::ClusterCredentials;
 
 use crate::options::{GlobalOptions, SettingOverrides};
 use crate::process::print_line;
 
 const HELP: &str = "A running node switches to its new file within a tenth of a lease, ends its connections, and refuses the old
-credentials. Until a machine has its new files, it is cut off from those that do. No data changes.
+credentials. Until a machine has its new files, it is cut off from those that do. So the command first makes
+every mount commit each change, until it has its new file or for an hour. No data changes.
 
 Example:
   logmerge credentials rotate";
@@ -28,8 +30,23 @@ enum Action {
     Rotate,
 }
 
-pub fn run(Arguments { action: Action::Rotate }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+async fn announce_rotation(options: &GlobalOptions) -> anyhow::Result<()> {
+    let transport = options.create_admin_transport()?;
+    let timeout = transport.config().settings.get_retry_base();
+    AdminClient::new(transport, timeout).announce_rotation().await
+}
+
+pub async fn run(
+    Arguments { action: Action::Rotate }: Arguments,
+    options: &GlobalOptions,
+) -> anyhow::Result<()> {
     let config = options.load_config(&SettingOverrides::default())?;
+    // A key may have leaked or be lost, so no failure prevents the rotation.
+    if let Err(error) = announce_rotation(options).await {
+        eprintln!(
+            "warning: a client that is cut off by the rotation can lose its uncommitted changes: {error:#}"
+        );
+    }
     let path = config.credentials_directory.display();
     let credentials = ClusterCredentials::generate(config.cluster_id);
     let result = match credentials.save(&config.credentials_directory) {
