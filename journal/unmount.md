@@ -24,3 +24,17 @@ From the source of Linux 6.12 and 7.2:
 | `sync(2)` also sends SYNCFS, and ignores its error | It commits, but does not use up the one report of a loss |
 
 A root that has no loop device is refused, since a silent fallback would bring the loss back. `--no-loop-device` accepts it.
+
+## The end of one of several mounts
+
+DESTROY comes only with the last mount of a superblock. `cleanup_mnt` in `fs/namespace.c`, which the unmounting thread runs for each mount, can wait for one other thing: the mount's pins.
+
+| Option | Outcome |
+|---|---|
+| Commit in the STATFS of a thread named `umount` | Misses the system call and most forms of the command. Kept for bind mounts and copies |
+| Watch the mount table | Not built. The event does not delay the caller |
+| A second file system at the same mount point in a slave namespace, whose DESTROY follows by propagation | Not built. It needs a shared parent mount |
+| **Process accounting** | `acct_on` in `kernel/acct.c` pins the mount of its file without making it busy. `acct_pin_kill` waits for `close_work`, which flushes that file |
+
+Accounting belongs to a PID namespace, and ends with its first process. So an idle process in a new namespace turns it on, and the host's accounting is unaffected.
+The mount is attached only afterward. No program can then meet it busy or without the hook, and the hook's requests need no cluster.

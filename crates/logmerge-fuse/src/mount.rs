@@ -3,7 +3,8 @@
 //! In an outage, only uncommitted changes keep the process waiting. It abandons them only after a shutdown request.
 
 use std::io;
-use std::os::fd::{AsFd, OwnedFd};
+use std::mem::ManuallyDrop;
+use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -12,7 +13,7 @@ use std::time::Duration;
 use fuser::{Config, MountOption, Session, SessionACL};
 use futures::FutureExt;
 use logmerge_fs::{Directory, FileSystem, InodeNumber, TEMPORARY_DIRECTORY};
-use rustix::mount::{MountFlags, UnmountFlags};
+use rustix::mount::UnmountFlags;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
@@ -25,7 +26,8 @@ use crate::linux::request_buffer::REQUEST_BUFFER_BYTES;
 use crate::options::MountOptions;
 use crate::own_mount::call_without_descriptors;
 use crate::own_mount::mount_paths::{get_mount_id, unmount_path};
-use crate::session::block_mount::{FILE_SYSTEM_NAME, mount_on_loop_device};
+use crate::session::block_mount::{FILE_SYSTEM_NAME, attach_mount, mount_on_loop_device};
+use crate::watchdog::WATCHDOG_ARGUMENT;
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
@@ -65,14 +67,17 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let (adapter, path, session_options) =
         (Adapter::new(state.clone()), mount_point.clone(), options.clone());
     let start_session = move || {
-        let session = start_session(adapter, &path, &session_options).map_err(|error| {
-            io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={path:?})"))
-        })?;
+        let session = start_session(adapter, &path, &session_options)
+            .map_err(|error| describe_mount_error(error, &path))?;
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
-    let (session, handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
+    let ((session, detached_mount), handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
+    let root_path = match &detached_mount {
+        Some(descriptor) => format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into(),
+        None => mount_point.clone(),
+    };
     disable_core_dumps();
-    state.own_mount.read_device_number()?;
+    state.own_mount.read_device_number(&root_path)?;
     state.files.set_reply_device(session.as_fd().try_clone_to_owned()?);
     state.threads.set_device(session.as_fd().try_clone_to_owned()?);
     let files = state.files.clone();
@@ -82,18 +87,24 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     })?;
     state
         .watchdog
-        .start_process(session.as_fd(), &mount_point)
+        .start_process(session.as_fd(), &root_path)
         .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
     if !options.legacy_kernel {
         state.directories.pruner.enable_pruning(session.notifier());
     }
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
 
-    let attachment = get_mount_id(&mount_point).zip(Some(session.as_fd().try_clone_to_owned()?));
+    let attachment = get_mount_id(&root_path).zip(Some(session.as_fd().try_clone_to_owned()?));
     // A STATFS of `umount` must find this walk.
-    state.own_mount.cache_alias_directory();
+    let walk_guard = state.own_mount.announce_alias_walk();
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
+    if let Some(descriptor) = detached_mount {
+        let state = state.clone();
+        let attach = move || attach_block_mount(&state, ManuallyDrop::into_inner(descriptor), &mount_point);
+        tokio::task::spawn_blocking(attach).await??;
+    }
+    state.own_mount.start_alias_walk(walk_guard);
     let fifo_state = state.clone();
     Ok(Mount {
         _subdirectory: subdirectory,
@@ -116,18 +127,35 @@ async fn open_subdirectory(file_system: &FileSystem, path: &Path) -> io::Result<
     open.await.map_err(|error| io::Error::other(format!("open subdirectory failed: {error} (path={path:?})")))
 }
 
-/// Blocks until the handshake has finished.
+fn describe_mount_error(error: io::Error, mount_point: &Path) -> io::Error {
+    io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={mount_point:?})"))
+}
+
+/// Blocks, and needs a running session.
+fn attach_block_mount(state: &MountState, detached_mount: OwnedFd, mount_point: &Path) -> io::Result<()> {
+    if !state.options.read_only
+        && let Err(error) = state.unmount_hook.install(detached_mount.as_fd(), WATCHDOG_ARGUMENT)
+    {
+        tracing::warn!(
+            %error,
+            "install unmount hook failed, so each change waits for its commit (it needs CAP_SYS_PACCT and CONFIG_BSD_PROCESS_ACCT)"
+        );
+    }
+    attach_mount(detached_mount, mount_point).map_err(|error| describe_mount_error(error, mount_point))
+}
+
+/// Blocks until the handshake has finished. A `fuseblk` mount is not attached yet, and is returned too.
 fn start_session(
     adapter: Adapter,
     mount_point: &Path,
     options: &MountOptions,
-) -> io::Result<Session<Adapter>> {
+) -> io::Result<(Session<Adapter>, Option<ManuallyDrop<OwnedFd>>)> {
     let mut config = Config::default();
     config.n_threads = Some(options.get_thread_count()?);
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
     if options.uses_loop_device()? {
-        let flags = if options.read_only { MountFlags::RDONLY } else { MountFlags::empty() };
-        return Session::from_fd(adapter, mount_on_loop_device(mount_point, flags)?, config.acl, config);
+        let (device, detached_mount) = mount_on_loop_device(options.read_only)?;
+        return Ok((Session::from_fd(adapter, device, config.acl, config)?, Some(detached_mount)));
     }
     config.mount_options = vec![
         MountOption::FSName(FILE_SYSTEM_NAME.into()),
@@ -136,7 +164,7 @@ fn start_session(
         MountOption::NoAtime,
         if options.read_only { MountOption::RO } else { MountOption::RW },
     ];
-    Session::new(adapter, mount_point, &config)
+    Ok((Session::new(adapter, mount_point, &config)?, None))
 }
 
 impl Mount {

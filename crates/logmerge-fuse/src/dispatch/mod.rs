@@ -166,6 +166,7 @@ impl Adapter {
     /// Whether an unmount may send no request, or a rotation may cut the mount off, so that every change must be committed.
     fn must_commit_changes(&self) -> bool {
         self.commit_policy == CommitPolicy::EveryChange
+            || !self.state.unmount_hook.is_active() && !self.state.options.read_only
             || self.state.bind_mounts.has_bind_mount(&self.state.own_mount)
             || self.state.file_system.is_rotation_pending()
     }

@@ -4,6 +4,7 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::atomic::Ordering;
 
 use fuser::*;
@@ -23,6 +24,7 @@ use crate::linux::convert::{
 };
 use crate::mount_process::{PROCESS_XATTR_NAME, describe_own_process};
 use crate::own_mount::send_alias_directory;
+use crate::own_mount::unmount_hook::HOOK_NODE_ID;
 use crate::session::negotiate::negotiate_features;
 use crate::session::request_commits::CommitPolicy;
 
@@ -100,6 +102,9 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
+        if self.state.unmount_hook.is_installing() {
+            return self.state.unmount_hook.send_entry(reply);
+        }
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         if self.state.own_mount.is_alias_directory_lookup(request.pid(), parent, &name) {
             return send_alias_directory(reply);
@@ -143,7 +148,13 @@ impl Filesystem for Adapter {
 
     /// With a `handle`, the caller is `lseek` or a cached read, and uses the kernel's size instead of the reply's.
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
+        if inode == HOOK_NODE_ID {
+            return self.state.unmount_hook.send_file_attributes(reply);
+        }
         let inode = self.to_inode(inode);
+        if self.state.unmount_hook.is_installing() {
+            return self.state.unmount_hook.send_root_attributes(inode, reply);
+        }
         self.respond(Ordinary, request, reply, send_attributes, |context| async move {
             let Context { caller, request_id, .. } = &context;
             // A writeback sets the times, which must not change after a `stat` unless there is another store.
@@ -156,7 +167,10 @@ impl Filesystem for Adapter {
                         .await
                         .map(|()| None)
                 }
-                None => context.names.get_attributes(caller, *request_id, inode).await.map(Some),
+                None => {
+                    let request = pin!(context.names.get_attributes(caller, *request_id, inode));
+                    context.limit_wait_of_umount(inode, request).await.map(Some)
+                }
             }
         });
     }
@@ -301,6 +315,9 @@ impl Filesystem for Adapter {
         _clear_setid: bool,
         reply: ReplyOpen,
     ) {
+        if inode == HOOK_NODE_ID {
+            return self.state.unmount_hook.open_file(reply);
+        }
         let (inode, policy) = (self.to_inode(inode), self.commit_policy);
         let is_mutation = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
         let kind = if is_mutation { Opening } else { Ordinary };
@@ -395,6 +412,9 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
+        if inode == HOOK_NODE_ID {
+            return reply.written(data.len() as u32);
+        }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         let write = WriteRequest { handle, offset, data, open_flags: flags.0, write_flags };
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
@@ -409,7 +429,21 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+    fn flush(
+        &self,
+        request: &Request,
+        inode: INodeNo,
+        handle: FileHandle,
+        owner: LockOwner,
+        reply: ReplyEmpty,
+    ) {
+        if inode == HOOK_NODE_ID {
+            self.state.unmount_hook.record_close();
+            return self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
+                context.commit_for_unmount().await;
+                Ok(())
+            });
+        }
         let (owner, must_commit) = (logmerge_fs::LockOwner::Posix(owner.0), self.must_commit_changes());
         // The locks of a killed process must be released too.
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
@@ -421,13 +455,16 @@ impl Filesystem for Adapter {
     fn release(
         &self,
         request: &Request,
-        _: INodeNo,
+        inode: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _flush: bool,
         reply: ReplyEmpty,
     ) {
+        if inode == HOOK_NODE_ID {
+            return reply.ok();
+        }
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
             // Older kernels make `close` wait for this reply, and no signal ends that wait.
             let mut close = Box::pin(async move { context.files.close_file(handle).await });
@@ -537,7 +574,10 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+    fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        if inode == HOOK_NODE_ID {
+            return reply.error(Errno::EOPNOTSUPP);
+        }
         let timeout = self.state.file_system.environment().settings.lease / 4;
         if self.state.threads.barrier.block_thread(request.pid(), timeout) {
             return reply.error(Errno::EAGAIN);
@@ -581,6 +621,9 @@ impl Filesystem for Adapter {
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, capacity: u32, reply: ReplyXattr) {
+        if inode == HOOK_NODE_ID {
+            return reply.error(Errno::ENODATA);
+        }
         let (inode, name) = (self.to_inode(inode), name.to_owned());
         self.respond(Ordinary, request, reply, send_xattr, |context| async move {
             if name == PROCESS_XATTR_NAME && inode == context.own_mount.root() {

@@ -15,6 +15,7 @@ use crate::linux::process::ProcessIds;
 use crate::names::KernelNames;
 use crate::options::MountOptions;
 use crate::own_mount::OwnMount;
+use crate::own_mount::unmount_hook::UnmountHook;
 use crate::session::bind_mounts::BindMounts;
 use crate::session::commits::MountCommits;
 use crate::threads::RequestThreads;
@@ -33,6 +34,7 @@ pub struct MountState {
     pub names: KernelNames,
     pub commits: MountCommits,
     pub bind_mounts: BindMounts,
+    pub unmount_hook: UnmountHook,
     pub process_ids: ProcessIds,
     /// Whether the kernel counts a page as written back only once its WRITE has been answered.
     pub waits_for_writebacks: AtomicBool,
@@ -79,6 +81,7 @@ impl MountState {
             ),
             commits: MountCommits::new(file_system.clone(), files.clone()),
             bind_mounts: BindMounts::new()?,
+            unmount_hook: UnmountHook::default(),
             process_ids: ProcessIds::default(),
             waits_for_writebacks: AtomicBool::new(false),
             options,

@@ -1,16 +1,17 @@
-//! Commits for `sync -f` on a `fuseblk` mount before Linux 6.18, whose `syncfs` sends no request, and for `umount`, which sends
-//! none while another mount has the file system.
+//! Commits for `sync -f` on a `fuseblk` mount before Linux 6.18, whose `syncfs` sends no request, and for `umount` of a bind
+//! mount or a namespace's copy, which has no [hook](crate::own_mount::unmount_hook).
 //!
 //! Each program sends another request first, whose reply can wait for the commit. A commit for a program that only has its name does no harm.
 
 use std::time::Duration;
 
 use fuser::OpenFlags;
-use logmerge_fs::{Error, Result, Usage};
-use tokio::time::{Instant, timeout_at};
+use logmerge_fs::{Error, InodeNumber, Result, Usage};
+use tokio::time::{sleep, timeout};
 
 use super::Context;
-use crate::linux::process::is_running_program;
+use crate::file_cache::run_until_aborted;
+use crate::linux::process::{KernelFunctions, is_running_program};
 use crate::session::request_commits::CommitPolicy;
 
 const UMOUNT_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -27,18 +28,53 @@ impl Context {
         }
     }
 
-    /// Handles a STATFS. `umount` must not wait through an outage unless it ends the last mount, so its commit and its status
-    /// request have a timeout. It ignores the error.
+    /// An unmount must not wait through an outage unless it ends the last mount, which also sends DESTROY.
+    pub(super) async fn commit_for_unmount(&self) {
+        let state = self.state.clone();
+        let commit = tokio::spawn(async move { state.commits.commit_before_unmount().await });
+        let _ = timeout(UMOUNT_COMMIT_TIMEOUT, commit).await;
+    }
+
+    /// Handles a STATFS. That of `umount` has a timeout, and the program ignores the error.
     pub(super) async fn get_usage_and_commit_for_umount(&self) -> Result<Usage> {
         if !is_running_program(self.thread_id(), "umount") {
             return self.caller.get_usage().await;
         }
-        let (state, deadline) = (self.state.clone(), Instant::now() + UMOUNT_COMMIT_TIMEOUT);
-        let commit = tokio::spawn(async move { state.commits.commit_without_report().await });
-        let usage = timeout_at(deadline, Box::pin(self.caller.get_usage())).await;
-        let _ = timeout_at(deadline, commit).await;
+        let get_usage = timeout(UMOUNT_COMMIT_TIMEOUT, Box::pin(self.caller.get_usage()));
+        let (usage, ()) = tokio::join!(get_usage, self.commit_for_unmount());
         usage.map_err(|_| {
             Error::new(libc::EIO, format!("get status timed out (timeout={UMOUNT_COMMIT_TIMEOUT:?})"))
         })?
+    }
+
+    /// Runs a GETATTR of `inode`. A `stat` of the root by `umount` has a timeout, and also ends with the lease.
+    /// After the error, the program reads the mount table instead.
+    pub(super) async fn limit_wait_of_umount<T>(
+        &self,
+        inode: InodeNumber,
+        request: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        if inode != self.own_mount.root() {
+            return request.await;
+        }
+        let thread_id = self.thread_id();
+        let wait_for_timeout = || async {
+            // The program makes several such calls.
+            self.watchdog.run_until_expiry(sleep(UMOUNT_COMMIT_TIMEOUT)).await;
+            let is_stat_of_umount = is_running_program(thread_id, "umount")
+                && (KernelFunctions::wait_for_request_stack(thread_id).await)
+                    .is_some_and(|stack| stack.contains_any(&[" fuse_update_get_attr+", " vfs_getattr"]));
+            if !is_stat_of_umount {
+                std::future::pending().await
+            }
+        };
+        // Only a request that has to wait allocates.
+        let signal = async { Box::pin(wait_for_timeout()).await };
+        run_until_aborted(request, signal, UMOUNT_COMMIT_TIMEOUT).await.unwrap_or_else(|| {
+            Err(Error::new(
+                libc::EIO,
+                format!("get attributes timed out (timeout={UMOUNT_COMMIT_TIMEOUT:?})"),
+            ))
+        })
     }
 }

@@ -11,6 +11,7 @@
 
 pub mod mount_paths;
 mod page_eviction;
+pub mod unmount_hook;
 
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
@@ -26,6 +27,7 @@ use logmerge_runtime::HashMap;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use tokio::runtime::Handle;
+use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::linux::blocking::spawn_unqueued;
 use crate::linux::convert::{GENERATION, from_node_id, to_fuse_attributes};
@@ -157,8 +159,8 @@ impl OwnMount {
     }
 
     /// Call it directly after mounting.
-    pub fn read_device_number(&self) -> io::Result<()> {
-        let (device, _) = identify_file(CWD, &self.mount_point).ok_or(io::ErrorKind::NotConnected)?;
+    pub fn read_device_number(&self, root_path: &Path) -> io::Result<()> {
+        let (device, _) = identify_file(CWD, root_path).ok_or(io::ErrorKind::NotConnected)?;
         self.device.get_or_init(|| device);
         Ok(())
     }
@@ -228,10 +230,18 @@ impl OwnMount {
         self.runtime.spawn(self.clone().run_own_thread(find_path)).await?
     }
 
-    /// Creating the alias directory's dentry needs the root's kernel lock. So call this when mounting, and when the
-    /// kernel has evicted it.
+    /// Makes [`Self::wait_for_alias_walks`] wait until the result is dropped.
+    pub fn announce_alias_walk(&self) -> Option<OwnedRwLockReadGuard<()>> {
+        self.alias_walk_lock.clone().try_read_owned().ok()
+    }
+
+    /// Creating the alias directory's dentry needs the root's kernel lock. So call this when the kernel has evicted it.
     pub fn cache_alias_directory(self: &Arc<Self>) {
-        let guard = self.alias_walk_lock.clone().try_read_owned();
+        self.start_alias_walk(self.announce_alias_walk());
+    }
+
+    /// The same, for mounting. `guard` is from [`Self::announce_alias_walk`].
+    pub fn start_alias_walk(self: &Arc<Self>, guard: Option<OwnedRwLockReadGuard<()>>) {
         let walk = self.clone().run_own_thread(|state, _| {
             Ok(state.list_start_paths(0).any(|start| state.open_alias_directory(&start).is_some()))
         });

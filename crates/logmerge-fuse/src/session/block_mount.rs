@@ -3,15 +3,15 @@
 //! That type needs a block device, which it never accesses. Each mount gets an empty loop device that the kernel detaches
 //! after the unmount, or when this process exits before it has mounted. See `journal/unmount.md`.
 
-use std::ffi::CString;
 use std::fs::File;
 use std::io;
+use std::mem::ManuallyDrop;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
 use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
-use rustix::fs::{AtFlags, FileType, MemfdFlags, Mode, OFlags};
-use rustix::mount::MountFlags;
+use rustix::fs::{AtFlags, CWD, FileType, MemfdFlags, Mode, OFlags};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags};
 use rustix::thread::{CapabilitySet, UnshareFlags};
 
 use crate::linux::detached_mount::create_detached_mount;
@@ -30,8 +30,10 @@ pub fn may_mount_block_devices() -> io::Result<bool> {
         && rustix::thread::capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN))
 }
 
-/// Mounts at the absolute path `mount_point`, for all users. Returns the FUSE device.
-pub fn mount_on_loop_device(mount_point: &Path, flags: MountFlags) -> io::Result<OwnedFd> {
+/// Creates a mount for all users. Returns the FUSE device, and the mount for [`attach_mount`].
+///
+/// Closing the latter would wait for the reply to DESTROY, so until a session is running only the exit of the process may close it.
+pub fn mount_on_loop_device(is_read_only: bool) -> io::Result<(OwnedFd, ManuallyDrop<OwnedFd>)> {
     let node_directory = create_detached_mount("tmpfs")?;
     let _loop_device = attach_loop_device(&node_directory).map_err(|error| {
         let message = format!(
@@ -40,22 +42,40 @@ pub fn mount_on_loop_device(mount_point: &Path, flags: MountFlags) -> io::Result
         io::Error::new(error.kind(), message)
     })?;
     let fuse_device = File::options().read(true).write(true).open("/dev/fuse")?;
-    let options = CString::new(format!(
-        "fd={},rootmode=40000,user_id=0,group_id=0,allow_other,default_permissions,blksize={}",
-        fuse_device.as_raw_fd(),
-        rustix::param::page_size()
-    ))?;
+    let context = rustix::mount::fsopen("fuseblk", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for (key, value) in [
+        ("source", FILE_SYSTEM_NAME),
+        ("subtype", FILE_SYSTEM_NAME),
+        ("fd", &fuse_device.as_raw_fd().to_string()),
+        ("rootmode", "40000"),
+        ("user_id", "0"),
+        ("group_id", "0"),
+        ("blksize", &rustix::param::page_size().to_string()),
+    ] {
+        rustix::mount::fsconfig_set_string(&context, key, value)?;
+    }
+    for key in ["allow_other", "default_permissions", if is_read_only { "ro" } else { "rw" }] {
+        rustix::mount::fsconfig_set_flag(&context, key)?;
+    }
     // The device's path is relative, so that the source in the mount table equals the one in `/etc/fstab`.
-    let mount = || {
+    let create_superblock = || {
         // SAFETY: only this thread's working directory is unshared, and no descriptor.
         unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }?;
         rustix::process::fchdir(&node_directory)?;
-        let flags = flags | MountFlags::NODEV | MountFlags::NOSUID | MountFlags::NOATIME;
-        let type_name = format!("fuseblk.{FILE_SYSTEM_NAME}");
-        rustix::mount::mount(FILE_SYSTEM_NAME, mount_point, type_name, flags, options.as_c_str())
+        rustix::mount::fsconfig_create(&context)
     };
-    std::thread::scope(|scope| scope.spawn(mount).join()).expect("system calls do not panic")?;
-    Ok(fuse_device.into())
+    std::thread::scope(|scope| scope.spawn(create_superblock).join()).expect("system calls do not panic")?;
+    let mut attributes = MountAttrFlags::MOUNT_ATTR_NODEV
+        | MountAttrFlags::MOUNT_ATTR_NOSUID
+        | MountAttrFlags::MOUNT_ATTR_NOATIME;
+    attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, is_read_only);
+    let mount = rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
+    Ok((fuse_device.into(), ManuallyDrop::new(mount)))
+}
+
+pub fn attach_mount(detached_mount: OwnedFd, mount_point: &Path) -> io::Result<()> {
+    let flags = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_T_SYMLINKS;
+    Ok(rustix::mount::move_mount(detached_mount, "", CWD, mount_point, flags)?)
 }
 
 /// Returns an open loop device, whose node is `FILE_SYSTEM_NAME` in `node_directory`.

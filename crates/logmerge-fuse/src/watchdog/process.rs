@@ -17,6 +17,7 @@ use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::linux::notifications::{POLL_INTERVAL, UNBOUNDED_BYTES, is_connected, raise_size};
 use crate::linux::process::is_suspended;
+use crate::own_mount::unmount_hook::{HOOK_PROCESS_NAME, run_hook_process};
 
 // SAFETY: no thread that uses the standard output closes it.
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
@@ -56,6 +57,9 @@ pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
 pub fn run_watchdog() -> io::Result<()> {
     if std::env::args_os().next().is_some_and(|name| name == ABORT_PROCESS_NAME) {
         return run_abort_process();
+    }
+    if std::env::args_os().next().is_some_and(|name| name == HOOK_PROCESS_NAME) {
+        return run_hook_process();
     }
     rustix::thread::set_name(c"mount-watchdog")?;
     crate::linux::core_dumps::disable_core_dumps();
