@@ -9,3 +9,4 @@ A refused writeback now fails every `O_RDWR` handle of the file before the pages
 Not tried: keeping the pages. The kernel considers them clean, so they would still revert on eviction or another node's access.
 
 Cost: until the lost descriptor is closed, programs that store into that file get `EIO` or `SIGBUS`. The scenario therefore logs acknowledged rows to a local file, and accepts a writer's `SIGBUS`.
+Since both writers can get that before their first row, it also checks a row from before the fence, and requires one after the idle process has exited.

@@ -6,4 +6,4 @@ Script and test: `clients/overwrite-guard-refuses-newer-files`. Found by a teste
 
 **Fix.** The mount now [records the inputs](clients-other-session-expires-removal-guard.md), and guards those whatever their ctime. Any other file is exempt if its [atime and ctime](clients-append-ends-overwrite-guard.md) are later than every time that the client had issued or seen at the fence.
 
-**Cost.** An old file that the loser's session never opened loses its overwrite guard when its atime is set after the fence.
+**Cost.** An old file that [nobody on the mount had opened](clients-touch-ends-overwrite-guard.md) loses its overwrite guard when its atime is set after the fence.

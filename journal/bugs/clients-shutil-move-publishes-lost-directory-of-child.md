@@ -1,9 +1,7 @@
-# After a fence, `shutil.move` copies a truncated output that another process wrote
+# After a fence, `shutil.move` copied a truncated output that another process had written
 
-Script and test: `clients/shutil-move-publishes-lost-directory-of-child`. Found by a tester (a model).
+Script and test: `clients/shutil-move-publishes-lost-directory-of-child`. Found by a tester (a model). The call failed only when it removed the source, so the truncated file had its final name.
 
-**Open.** The call fails with `EIO` only when it removes the source, so the truncated file has its final name. 465e3c4 fails too.
+**Cause.** [The open after a refused rename](clients-shutil-move-publishes-lost-directory.md) failed only if that process or the directory itself had lost a change.
 
-**Cause.** [The open after a refused rename](clients-shutil-move-publishes-lost-directory.md) fails only if that process or the directory itself has lost a change.
-
-**No fix has been attempted.** Candidate: `report_guarded_removal` could record every refused rename. That adds false errors for unrelated processes, and the records need a limit.
+**Fix and cost.** Those of [the move of an intact file](clients-shutil-move-of-intact-file-ends-guard.md): every refused rename is recorded, up to 65,536 for one loss.

@@ -13,7 +13,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::ensure;
 use crate::file::FileDescription;
-use crate::losses::{HandleStatus, LossTracker, build_lost_lock_error};
+use crate::losses::{CallerProcess, HandleStatus, LossTracker, build_lost_lock_error};
 use crate::{File, FileSystem, MAX_FILE_BYTES, Result};
 
 /// Locks of one owner replace each other and never conflict. The number is unique within a client. The two
@@ -121,7 +121,7 @@ impl LockHolders {
             let holders = by_inode.get(&lock.inode).into_iter().flatten();
             holders
                 .filter(|holder| holder.owner == owner)
-                .for_each(|holder| losses.record_lost_lock(&holder.handle));
+                .for_each(|holder| losses.record_lost_lock(&holder.handle, *lock));
             self.lost_lock_inodes.lock().insert(lock.inode);
         }
     }
@@ -133,6 +133,15 @@ impl LockHolders {
             by_inode.get(inode).into_iter().flatten().any(|holder| holder.handle.has_lost_lock())
         });
         inodes.iter().copied().collect()
+    }
+
+    fn replaces_lost_lock(&self, lock: &AdvisoryLock) -> bool {
+        let by_inode = self.by_inode.read();
+        by_inode
+            .get(&lock.inode)
+            .into_iter()
+            .flatten()
+            .any(|holder| holder.handle.is_lost_lock_replaced_by(lock))
     }
 
     pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
@@ -238,6 +247,28 @@ impl FileSystem {
         })
     }
 
+    /// Call it before the caller becomes a [page writer](File::allow_page_writes) of `inode`. Fails with `EIO` if its process or an
+    /// ancestor has a descriptor that lost a lock, and other processes may have mapped `inode`: their writebacks would be refused.
+    pub async fn check_new_page_writer(&self, inode: InodeNumber) -> Result<()> {
+        if self.fence_count() == 0 || !self.shared.page_writers.may_be_mapped(inode) {
+            return Ok(());
+        }
+        let locked_inodes = self.shared.lock_holders.list_inodes_with_lost_lock();
+        let is_new_process = |process: CallerProcess| {
+            !self.shared.page_writers.list_process_ids(&[inode]).contains(&process.id)
+        };
+        // The caller must be able to open a file in order to lock it again.
+        if !locked_inodes.is_empty()
+            && !locked_inodes.contains(&inode)
+            && self.get_caller_process().is_some_and(is_new_process)
+            && let Some(kernel) = self.shared.get_kernel()
+            && kernel.find_lost_descriptor(self.caller.id, locked_inodes).await != LostDescriptor::Absent
+        {
+            return Err(build_lost_lock_error(self.caller.id));
+        }
+        Ok(())
+    }
+
     /// Fails if the process that is changing `inodes` has a descriptor that lost a lock. A writeback also fails for an ancestor's.
     pub(crate) async fn check_no_lost_descriptor(&self, inodes: &[InodeNumber]) -> Result<LostDescriptor> {
         let Some(kernel) = self.shared.get_kernel() else { return Ok(LostDescriptor::Absent) };
@@ -279,7 +310,7 @@ impl File {
             && self.description.shared.lock_holders.list_inodes_with_lost_lock().contains(&self.inode())
     }
 
-    /// Whether a lock has been granted through this handle since the last fence.
+    /// Whether this handle has been granted a lock since the last fence that overlaps a lost lock, and is at least as strong.
     pub fn has_new_lock_grant(&self) -> bool {
         self.description.status.get_grant_fence_count() == Some(self.to_file_system().fence_count())
     }
@@ -363,8 +394,13 @@ impl File {
         if is_acquired && result.is_err() {
             self.description.shared.client.release_advisory_lock(lock.to_message(self.inode())).await?;
         }
-        if is_acquired && result.is_ok() {
-            self.description.status.record_lock_grant(self.to_file_system().fence_count());
+        let fence_count = self.to_file_system().fence_count();
+        if is_acquired
+            && result.is_ok()
+            && fence_count > 0
+            && self.description.shared.lock_holders.replaces_lost_lock(&lock.to_message(self.inode()))
+        {
+            self.description.status.record_lock_grant(fence_count);
         }
         result.map(|()| is_acquired)
     }

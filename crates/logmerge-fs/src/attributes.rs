@@ -146,7 +146,7 @@ impl Inode {
         if let Some(size_bytes) = changes.size_bytes {
             self.check_regular()?;
             if size_bytes < self.value.size_bytes {
-                caller.shared.losses.check_overwrite(caller, self, crate::losses::Overwrite::Deallocation)?;
+                caller.shared.losses.check_overwrite(caller, self)?;
             }
             if size_bytes <= self.value.size_bytes {
                 operation.use_delete_credit();

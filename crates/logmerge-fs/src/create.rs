@@ -180,7 +180,7 @@ impl FileSystem {
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
             ensure(!inode.is_directory(), libc::EPERM)?;
             ensure(inode.value.link_count > 0 || inode.has_flag(InodeValue::LINKABLE), libc::ENOENT)?;
-            if self.shared.losses.is_link_guarded(inode.number) {
+            if self.shared.losses.is_link_guarded(self, inode.number) {
                 return Ok(None);
             }
             inode.value.link_count =
@@ -193,7 +193,7 @@ impl FileSystem {
         };
         let linked = self.run_change(&[parent, inode], link).await?;
         let (attributes, transaction) =
-            linked.ok_or_else(|| self.shared.losses.report_guarded_link(inode))?;
+            linked.ok_or_else(|| self.shared.losses.report_guarded_link(self, inode))?;
         self.shared.losses.record_rename(&transaction, [inode; 2]);
         Ok(attributes)
     }

@@ -12,7 +12,7 @@ use crate::chunks::{CHUNK_BATCH_COUNT, CHUNK_SIZE, compute_end};
 use crate::error::ensure;
 use crate::file_system::Shared;
 use crate::inode::Inode;
-use crate::losses::{HandleStatus, Overwrite};
+use crate::losses::HandleStatus;
 use crate::{AttributeChanges, Attributes, Caller, Error, ErrorKind, FileSystem, Result};
 
 /// The longest read, write or append that is one atomic operation. Longer ones are split.
@@ -138,7 +138,7 @@ impl Inode {
         clear_setid: bool,
     ) -> Result<()> {
         if offset < self.value.size_bytes {
-            caller.shared.losses.check_overwrite(caller, self, Overwrite::Write)?;
+            caller.shared.losses.check_overwrite(caller, self)?;
         }
         self.write_range(operation, offset, data)?;
         self.remove_privileges(operation, caller, clear_setid)?;
@@ -363,7 +363,7 @@ impl File {
             let zero_batch = |operation: &mut Operation<'_>, inode: &mut Inode| {
                 operation.use_delete_credit();
                 let caller = self.to_file_system();
-                caller.shared.losses.check_overwrite(&caller, inode, Overwrite::Deallocation)?;
+                caller.shared.losses.check_overwrite(&caller, inode)?;
                 inode.update_mtime_and_ctime(operation);
                 inode.remove_privileges(operation, &caller, caller.must_allocation_clear_setid(inode))?;
                 inode.zero_range(operation, start..end)

@@ -261,7 +261,7 @@ impl FileSystem {
 
     /// Declares that the caller may read `inode`. If its [session](Kernel::get_session_id) loses a change, that file is guarded.
     ///
-    /// Fails with `EIO`, once, if this process's rename of `inode` has failed because that file has lost a change.
+    /// Fails with `EIO`, once, if a lost change has failed this process's rename or link of `inode`.
     pub fn record_input(&self, inode: InodeNumber) -> Result<()> {
         self.get_caller_process().map_or(Ok(()), |process| self.shared.losses.record_read(process, inode))
     }

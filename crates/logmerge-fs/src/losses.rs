@@ -20,7 +20,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Weak};
 
 use crossbeam_utils::CachePadded;
-use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
+use logmerge_client::{AdvisoryLock, ClientError, TransactionHandle, TransactionStatus};
 use logmerge_format::{InodeNumber, Key, Timestamp};
 use logmerge_runtime::{HashMap, HashSet};
 use parking_lot::{Mutex, MutexGuard};
@@ -39,6 +39,9 @@ pub(crate) const REMOVAL_GUARD_DURATION: Duration = Duration::from_secs(60);
 
 /// The new files remembered for one lost transaction (I12). Further ones are recognized only by their times.
 const MAX_LATER_FILE_COUNT: usize = 1 << 16;
+
+/// The refused renames and links remembered for one lost transaction (I12).
+const MAX_REFUSED_RENAME_COUNT: usize = 1 << 16;
 
 /// The processes remembered for one handle (I12).
 const MAX_LOCKING_PROCESS_COUNT: usize = 256;
@@ -119,8 +122,9 @@ struct TransactionChanges {
     renamed_inodes: HashSet<InodeNumber>,
     /// Those of `inodes` whose `link` has been refused. That is no report, since programs then try a rename.
     refused_link_inodes: HashSet<InodeNumber>,
-    /// The process and inode of each refused rename, and whether that inode was in `inodes`. Programs then try a copy.
-    refused_renames: HashMap<(u32, InodeNumber), bool>,
+    /// The process and source inode of each refused rename or link. Programs then try a copy, so their next open of the source fails.
+    /// The value is the expiry of that record, or `None` if the source itself has lost a change.
+    refused_renames: HashMap<(u32, InodeNumber), Option<Instant>>,
     /// Callers whose next rename or removal fails if the transaction is lost.
     guarded_caller_ids: HashSet<u32>,
     guard_start_time: Option<Instant>,
@@ -148,6 +152,15 @@ impl TransactionChanges {
             + self.mount_guards.len()
             + self.renamed_inodes.len()
             + usize::from(self.inputs.count_inputs() > 0)
+    }
+
+    fn record_refused_rename(&mut self, process: CallerProcess, source: InodeNumber, has_lost_change: bool) {
+        if self.refused_renames.len() >= MAX_REFUSED_RENAME_COUNT {
+            self.refused_renames.clear();
+        }
+        let expiry = (!has_lost_change).then(|| Instant::now() + REMOVAL_GUARD_DURATION);
+        let entry = self.refused_renames.entry((process.id, source)).or_insert(expiry);
+        *entry = entry.and(expiry);
     }
 
     fn expire_guard(&mut self) {
@@ -219,14 +232,6 @@ pub(crate) struct RemovalCall {
     pub removed: Option<InodeNumber>,
 }
 
-/// How a call destroys the contents of a file.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) enum Overwrite {
-    Write,
-    /// A truncation or a punched hole.
-    Deallocation,
-}
-
 /// An operation may be rerun and must have no side effects, so it returns a guard for its caller to report.
 pub(crate) enum Removal<T> {
     Done(T),
@@ -293,6 +298,7 @@ impl LossTracker {
         self.may_have_losses.store(true, Ordering::Release);
         let (mut history, mut input_count) = (self.history.lock(), 0);
         *self.last_fence_time.lock() = Some(latest_time);
+        self.recent_reads.lock().record_fence();
         for changes in history.iter_mut().rev().filter(|changes| changes.is_lost()) {
             if changes.loss_time.is_none() && changes.failed_writeback.is_none() {
                 changes.loss_time = Some(latest_time);
@@ -306,43 +312,56 @@ impl LossTracker {
         }
     }
 
-    /// Fails, once, if `process` has been refused a rename of `inode` because that file has lost a change.
+    /// Fails, once, if `process` has been refused a rename or link of `inode`.
     pub fn record_read(&self, process: CallerProcess, inode: InodeNumber) -> Result<()> {
         self.recent_reads.lock().record_read(process.session_id, inode);
-        fail_if_lost(self.take_refused_rename(process, inode) == Some(true))
+        fail_if_lost(self.take_refused_rename(process, inode))
     }
 
     /// Fails, once, if the caller's process has been refused a rename of `directory`, below which a file may have lost a change.
     pub fn check_directory_open(&self, caller: &FileSystem, directory: InodeNumber) -> Result<()> {
         fail_if_lost(
             self.identify_after_loss(caller)
-                .and_then(|process| self.take_refused_rename(process, directory))
-                .is_some(),
+                .is_some_and(|process| self.take_refused_rename(process, directory)),
         )
     }
 
-    fn take_refused_rename(&self, process: CallerProcess, inode: InodeNumber) -> Option<bool> {
-        self.may_have_losses.load(Ordering::Acquire).then_some(())?;
-        self.history
-            .lock()
-            .iter_mut()
-            .filter_map(|changes| changes.refused_renames.remove(&(process.id, inode)))
-            .max()
+    fn take_refused_rename(&self, process: CallerProcess, inode: InodeNumber) -> bool {
+        self.may_have_losses.load(Ordering::Acquire)
+            && self
+                .history
+                .lock()
+                .iter_mut()
+                .filter_map(|changes| changes.refused_renames.remove(&(process.id, inode)))
+                .filter(|expiry| expiry.is_none_or(|time| Instant::now() <= time))
+                .count()
+                > 0
     }
 
     /// Whether `inode` has lost a change that has not been reported, and no `link` of it has been refused.
-    pub fn is_link_guarded(&self, inode: InodeNumber) -> bool {
-        self.may_have_losses.load(Ordering::Acquire)
+    pub fn is_link_guarded(&self, caller: &FileSystem, inode: InodeNumber) -> bool {
+        let is_guarded = self.may_have_losses.load(Ordering::Acquire)
             && self.lock_history().iter().any(|changes| {
                 changes.is_lost()
                     && changes.inodes.contains(&inode)
                     && !changes.refused_link_inodes.contains(&inode)
-            })
+            });
+        if !is_guarded && let Some(process) = self.identify_after_loss(caller) {
+            // The process repeats its refused link, so it does not fall back to a copy.
+            self.take_refused_rename(process, inode);
+        }
+        is_guarded
     }
 
-    pub fn report_guarded_link(&self, inode: InodeNumber) -> Error {
-        for changes in self.history.lock().iter_mut().filter(|changes| changes.is_lost()) {
-            changes.refused_link_inodes.extend(changes.inodes.get(&inode));
+    pub fn report_guarded_link(&self, caller: &FileSystem, inode: InodeNumber) -> Error {
+        let process = caller.get_caller_process();
+        let has_lost_change =
+            |changes: &&mut TransactionChanges| changes.is_lost() && changes.inodes.contains(&inode);
+        for changes in self.history.lock().iter_mut().filter(has_lost_change) {
+            changes.refused_link_inodes.insert(inode);
+            if let Some(process) = process {
+                changes.record_refused_rename(process, inode, true);
+            }
         }
         Error::with_kind(ErrorKind::Fenced, format!("the file to link has lost a change (inode={inode})"))
     }
@@ -377,9 +396,10 @@ impl LossTracker {
         thread_changes.push(changes);
     }
 
-    pub fn record_lost_lock(&self, handle: &Arc<HandleStatus>) {
+    pub fn record_lost_lock(&self, handle: &Arc<HandleStatus>, lock: AdvisoryLock) {
         let mut status = handle.0.lock();
-        if !std::mem::replace(&mut status.has_lost_lock, true) {
+        status.lost_locks.push(lock);
+        if status.lost_locks.len() == 1 {
             let holders = status.locking_process_ids.iter().map(|id| (*id, Arc::downgrade(handle)));
             self.lost_lock_holders.lock().extend(holders);
         }
@@ -516,8 +536,8 @@ impl LossTracker {
             }
             process.map(|process| changes.mount_guards.remove(&process));
             changes.inputs.remove_owners(|owner| Some(*owner) == process);
-            changes.refused_renames.retain(|(process_id, _), has_lost_change| {
-                *has_lost_change || process.is_none_or(|process| process.id != *process_id)
+            changes.refused_renames.retain(|(process_id, _), expiry| {
+                expiry.is_none() || process.is_none_or(|process| process.id != *process_id)
             });
             changes.guarded_caller_ids.remove(&caller_id);
             has_loss |= changes.caller_ids.remove(&caller_id);
@@ -582,12 +602,15 @@ impl LossTracker {
             {
                 (guard.has_refused_owner, guard.has_refused_owner_rename) = (true, true);
             }
+            // The lost changes cannot have been derived from a later file.
+            let removes_later_file =
+                source.is_none() && removed.is_some_and(|inode| changes.later_files.contains(&inode));
             changes.guarded_caller_ids.contains(&caller.caller.id)
                 || source.is_some_and(|inode| changes.inodes.contains(&inode))
-                || process.is_some_and(|process| {
+                || process.filter(|_| !removes_later_file).is_some_and(|process| {
                     let mut guards = changes.mount_guards.iter();
                     guards.any(|(owner, guard)| guard.refuses_removal(*owner, process, source.is_some()))
-                        || removed.is_some_and(|inode| changes.inputs.is_guarded(inode, process, true))
+                        || removed.is_some_and(|inode| changes.inputs.is_guarded(inode, process))
                 })
         });
         if !is_guarded && let Some((process, inode)) = process.zip(source) {
@@ -598,21 +621,21 @@ impl LossTracker {
     }
 
     /// Fails if a change has been lost whose input may be the data of `inode`, which the caller is about to destroy.
-    pub fn check_overwrite(&self, caller: &FileSystem, inode: &Inode, kind: Overwrite) -> Result<()> {
+    pub fn check_overwrite(&self, caller: &FileSystem, inode: &Inode) -> Result<()> {
         self.check_no_lost_ancestor(caller)?;
         let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
         let (creation_time, inode) = (inode.value.atime.min(inode.value.ctime), inode.number);
-        let mut is_refused = false;
+        // `touch` makes an old file look new.
+        let (is_old_file, mut is_refused) = (self.recent_reads.lock().was_read_before_fence(inode), false);
         let is_fenced =
             |changes: &&mut TransactionChanges| changes.is_lost() && changes.failed_writeback.is_none();
         for changes in self.lock_history().iter_mut().filter(is_fenced) {
-            // A process may keep updating its files in place.
-            if changes.inputs.is_guarded(inode, process, kind == Overwrite::Deallocation) {
+            if changes.inputs.is_guarded(inode, process) {
                 changes.inputs.record_refusal(inode, process);
                 is_refused = true;
             }
             if changes.later_files.contains(&inode)
-                || changes.loss_time.is_some_and(|time| creation_time > time)
+                || !is_old_file && changes.loss_time.is_some_and(|time| creation_time > time)
             {
                 continue;
             }
@@ -652,15 +675,11 @@ impl LossTracker {
         let (RemovalCall { key, source, removed }, caller_id) = (call, caller.caller.id);
         let (process, mut writeback_error) = (caller.get_caller_process(), None);
         for changes in self.lock_history().iter_mut().filter(|changes| changes.is_lost()) {
-            changes.guarded_caller_ids.remove(&caller_id);
-            let mut is_cause = source.is_some_and(|inode| changes.inodes.remove(&inode));
-            if let Some((process, inode)) = process.zip(source)
-                && (is_cause || changes.mount_guards.contains_key(&process))
-            {
-                changes.refused_renames.insert((process.id, inode), is_cause);
-            }
+            let is_guarded_caller = changes.guarded_caller_ids.remove(&caller_id);
+            let has_lost_change = source.is_some_and(|inode| changes.inodes.remove(&inode));
+            let mut is_cause = has_lost_change;
             if let Some((process, inode)) = process.zip(removed) {
-                is_cause |= changes.inputs.is_guarded(inode, process, true);
+                is_cause |= changes.inputs.is_guarded(inode, process);
                 changes.inputs.record_refusal(inode, process);
             }
             for (owner, guard) in &mut changes.mount_guards {
@@ -675,6 +694,9 @@ impl LossTracker {
                     guard.record_refusal(CallClass::for_removal(*owner, process));
                     is_cause = true;
                 }
+            }
+            if let Some((process, inode)) = process.zip(source).filter(|_| is_cause || is_guarded_caller) {
+                changes.record_refused_rename(process, inode, has_lost_change);
             }
             writeback_error = writeback_error.or(changes.failed_writeback.clone().filter(|_| is_cause));
         }
@@ -709,8 +731,8 @@ pub(crate) struct HandleStatus(Mutex<HandleChanges>);
 #[derive(Default)]
 struct HandleChanges {
     is_failed: bool,
-    has_lost_lock: bool,
-    /// The client's fence count at the last grant of a lock through the handle.
+    lost_locks: Vec<AdvisoryLock>,
+    /// The client's fence count at the last grant, through the handle, of a lock that replaces a lost one.
     grant_fence_count: Option<u64>,
     /// The processes that have made lock requests through the handle, the latest first.
     locking_process_ids: Vec<u32>,
@@ -773,13 +795,22 @@ impl HandleStatus {
     }
 
     pub fn has_lost_lock(&self) -> bool {
-        self.0.lock().has_lost_lock
+        !self.0.lock().lost_locks.is_empty()
+    }
+
+    /// Whether the handle has lost a lock that overlaps `lock`, and is no stronger.
+    pub fn is_lost_lock_replaced_by(&self, lock: &AdvisoryLock) -> bool {
+        self.0
+            .lock()
+            .lost_locks
+            .iter()
+            .any(|lost| lost.overlaps(lock) && (lock.is_exclusive || !lost.is_exclusive))
     }
 
     pub fn check_usable(&self, inode: InodeNumber) -> Result<()> {
         let changes = self.0.lock();
         let is_lost = |transaction: &TransactionHandle| transaction.get_status() == TransactionStatus::Lost;
-        if changes.is_failed || changes.has_lost_lock || changes.uncommitted.iter().any(is_lost) {
+        if changes.is_failed || !changes.lost_locks.is_empty() || changes.uncommitted.iter().any(is_lost) {
             let message = format!(
                 "handle lost a change or a lock in a fence or a failed writeback; reopen the file (inode={inode})"
             );

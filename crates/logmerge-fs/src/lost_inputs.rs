@@ -21,6 +21,8 @@ const MAX_GENERATION_READS: usize = 1 << 16;
 pub(crate) struct RecentReads {
     current: HashSet<(u32, InodeNumber)>,
     previous: HashSet<(u32, InodeNumber)>,
+    /// The inodes that both had at the last fence.
+    inodes_before_fence: HashSet<InodeNumber>,
 }
 
 impl RecentReads {
@@ -29,6 +31,15 @@ impl RecentReads {
             self.previous = std::mem::take(&mut self.current);
         }
         self.current.insert((session_id, inode));
+    }
+
+    pub fn record_fence(&mut self) {
+        self.inodes_before_fence =
+            self.previous.iter().chain(&self.current).map(|(_, inode)| *inode).collect();
+    }
+
+    pub fn was_read_before_fence(&self, inode: InodeNumber) -> bool {
+        self.inodes_before_fence.contains(&inode)
     }
 }
 
@@ -91,16 +102,15 @@ impl LostInputs {
         }
     }
 
-    /// Whether `caller` must not destroy the contents of `inode`. The inputs of its own loss count only if `includes_own_inputs`,
-    /// and each only once: `mv` and `rm -r` continue after an error, but a process that repeats a call has noticed it.
-    pub fn is_guarded(&self, inode: InodeNumber, caller: CallerProcess, includes_own_inputs: bool) -> bool {
+    /// Whether `caller` must not destroy the contents of `inode`. Each input of its own loss counts only once:
+    /// `mv` and `rm -r` continue after an error, but a process that repeats a call has noticed it.
+    pub fn is_guarded(&self, inode: InodeNumber, caller: CallerProcess) -> bool {
         self.inputs.get(&inode).is_some_and(|input| {
             input.first_refusal_time.is_none_or(|time| time.elapsed() <= REMOVAL_GUARD_DURATION)
                 && self.first_refusal_time.is_none_or(|time| time.elapsed() <= MAX_GUARD_DURATION)
                 && self.owners.iter().any(|owner| {
                     input.is_of_session(owner.session_id)
-                        && (owner.id != caller.id
-                            || includes_own_inputs && !input.refused_process_ids.contains(&caller.id))
+                        && (owner.id != caller.id || !input.refused_process_ids.contains(&caller.id))
                 })
         })
     }
@@ -136,7 +146,7 @@ mod tests {
             (MAX_GUARD_DURATION, [false, false]),
         ] {
             tokio::time::sleep(delay).await;
-            assert_eq!(inodes.map(|inode| inputs.is_guarded(inode, other, true)), expected);
+            assert_eq!(inodes.map(|inode| inputs.is_guarded(inode, other)), expected);
         }
     }
 }

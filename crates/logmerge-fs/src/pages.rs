@@ -90,6 +90,10 @@ impl PageWriters {
         }
     }
 
+    pub fn may_be_mapped(&self, inode: InodeNumber) -> bool {
+        self.table.lock().inodes.get(&inode).is_some_and(|entry| entry.may_be_mapped)
+    }
+
     /// The processes that may have modified pages of `inodes`.
     pub fn list_process_ids(&self, inodes: &[InodeNumber]) -> BTreeSet<u32> {
         let table = self.table.lock();

@@ -46,6 +46,7 @@ impl Workload {
             process_id,
             client_name: name.clone(),
             waits_for_admission,
+            is_mount: false,
         });
         let options = Options { name, wait_for_admission: waits_for_admission, ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")

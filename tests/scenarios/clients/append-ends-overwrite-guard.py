@@ -1,12 +1,14 @@
 """After a fence has lost the copy of a log, one append to that log lets the job truncate it.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control]
-The reader of the log has a session of its own, as under `docker exec`, `ssh` or `sudo`. --control leaves out the append.
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--touch]
+The reader of the log has a session of its own, as under `docker exec`, `ssh` or `sudo`. --control leaves out the append,
+and --touch replaces it.
 """
 
 import os
 import signal
 import subprocess
+import sys
 import time
 
 from fixture.files import write_synced_file
@@ -35,7 +37,8 @@ def run_test(binary, directory, is_control):
     require(job.stdout.readline() == b"copied\n", "the copy failed")
     fence_local_mount(cluster, remote)
     if not is_control:
-        require(run_shell(f"echo line >> {local}/log")[0] == 0, "the append failed")
+        command = "touch" if "--touch" in sys.argv else "echo line >>"
+        require(run_shell(f"{command} {local}/log")[0] == 0, f"the command failed ({command=})")
     job.communicate(b"\n")
     sizes = {path.name: path.stat().st_size for path in remote.iterdir()}
     print(f"expected: log or log.1.gz has the synced lines\nactual:   {sizes=}, exit_status={job.returncode}")

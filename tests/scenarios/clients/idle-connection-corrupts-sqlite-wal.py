@@ -2,7 +2,8 @@
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 Only one node opens the database. With --control the idle process exits before the writers start.
-A writer may get errors or SIGBUS, but every row that was acknowledged must be stored.
+A writer may get errors or SIGBUS, but every row that was acknowledged must be stored. That includes one row from before
+the fence, and one that must be acknowledged after the idle process has exited.
 """
 
 import contextlib
@@ -17,7 +18,15 @@ from pathlib import Path
 
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, run_command, run_shell, start_process, wait_for_exit, wait_until
+from fixture.processes import (
+    require,
+    run_command,
+    run_in_child,
+    run_shell,
+    start_process,
+    wait_for_exit,
+    wait_until,
+)
 
 WRITER_COUNT, TEST_SECONDS = 2, 40
 IDLE_SOURCE = """
@@ -25,6 +34,7 @@ import sqlite3, sys
 connection = sqlite3.connect(sys.argv[1], isolation_level=None)
 connection.execute("PRAGMA journal_mode=WAL")
 connection.execute("CREATE TABLE samples(name)")
+connection.execute("INSERT INTO samples VALUES ('first')")
 connection.execute("PRAGMA wal_checkpoint")
 print(flush=True)
 input()
@@ -47,6 +57,11 @@ def insert_rows(path: Path, log_path: Path, writer_index: int) -> None:
                 errors[str(error)] += 1
             time.sleep(0.01)
     print(f"{writer_index=}, errors={dict(errors)}", flush=True)
+
+
+def insert_last_row(path: Path) -> None:
+    with contextlib.closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("INSERT INTO samples VALUES ('last')")
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
@@ -79,6 +94,11 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     acknowledged = set(log_path.read_text().split())
     print(f"acknowledged_count={len(acknowledged)}, {exit_statuses=}")
     require(len(acknowledged) > 0 or not is_control, "the control inserted no row")
+    # The kernel releases the idle process's files after its exit.
+    if not wait_until(lambda: run_in_child(partial(insert_last_row, path), 20) == 0, 20, interval=1):
+        print("expected: a row can be inserted after the idle process has exited")
+        return True
+    acknowledged |= {"first", "last"}
     with contextlib.closing(sqlite3.connect(path)) as connection:
         try:
             integrity = connection.execute("PRAGMA integrity_check").fetchone()[0]

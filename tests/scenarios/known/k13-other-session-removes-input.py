@@ -1,12 +1,14 @@
 """After a fence, another login session removes the input of a lost copy.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--other-node] [--same-process [--in-place]]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--other-node] [--same-process [--in-place | --mapping]]
   --control       the copy is synced
   --other-node    the input is removed through another mount
   --same-process  the copying process truncates the input instead
   --in-place      it writes over the input
+  --mapping       it stores over the input through a mapping
 """
 
+import mmap
 import os
 import sys
 
@@ -33,6 +35,10 @@ def run_test(binary, directory, is_control):
     require(wait_until(lambda: cluster.count_fences("mount-0"), 60), "mount-0 was not fenced")
     if "--in-place" in sys.argv:
         get_result(os.write, os.open(local / "a", os.O_WRONLY), b"new")
+    elif "--mapping" in sys.argv:
+        with mmap.mmap(os.open(local / "a", os.O_RDWR), 0) as mapping:
+            mapping[:3] = b"new"
+            get_result(mapping.flush)
     elif "--same-process" in sys.argv:
         get_result((local / "a").write_bytes, b"")
     else:

@@ -13,10 +13,14 @@
 //! | `ENODATA` from a read, its code for a truncated file | A fence during the request, which can discard the client's own writes to the file that it has opened |
 //! | `ESTALE` | None: every call takes a path |
 //!
-//! A refusal, or a fence before the request, explains one error of each row for each thread or directory. A mount also refuses to remove
-//! each file that the process had read, so there it explains every failed change of a name until the thread's next commit.
+//! A refusal, or a fence before the request, explains one error of each row for each thread or directory.
+//!
+//! A mount guards a process's files until the next commit of any of its threads has reported the loss. Until then, a fence also
+//! explains `EIO` from every change of a name, and from one write over each file. A failed removal, which may be a rename, explains
+//! `EIO` from one read of that file.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use super::events::ClientEvents;
 use super::operations::{NEVER, Operation, Process};
@@ -110,6 +114,10 @@ struct ErrorChecker<'a> {
     threads: BTreeMap<ThreadId, ThreadCauses>,
     /// For each directory that the process has changed.
     directory_fences: BTreeMap<Object, CauseCursor>,
+    guard_intervals: Vec<RangeInclusive<u64>>,
+    /// The file and the start of the guard of each overwrite that a mount has refused.
+    refused_overwrites: BTreeSet<(Object, u64)>,
+    failed_read_counts: BTreeMap<Object, usize>,
 }
 
 impl ErrorChecker<'_> {
@@ -118,6 +126,29 @@ impl ErrorChecker<'_> {
         self.events.is_none_or(|events| {
             cursor.take_cause(&events.fence_times, operation.return_time, self.max_clock_skew).is_some()
         })
+    }
+
+    /// For each fence that may have lost a change of a mount, the time from it until a commit has reported that.
+    fn list_guard_intervals(&self) -> Vec<RangeInclusive<u64>> {
+        let Self { process: Process { operations, is_mount, .. }, events, max_clock_skew, .. } = *self;
+        let find_report_time = |latest_fence_time: u64| {
+            // A mount records a change after it has taken effect, so a commit that overlaps it may miss its loss.
+            let earlier = operations.iter().take_while(|other| other.invoke_time <= latest_fence_time);
+            let changes = earlier.filter(|other| matches!(other.request, Request::Change(..)));
+            let start_time = changes.map(|change| change.return_time).fold(latest_fence_time, u64::max);
+            let commits = operations.iter().filter(|other| {
+                other.request == Request::Commit
+                    && other.invoke_time > start_time
+                    // Otherwise it may have failed before its `fsync`.
+                    && (other.is_successful_commit() || !self.has_fence_during(other))
+            });
+            commits.map(|commit| commit.return_time).min().unwrap_or(NEVER)
+        };
+        let fence_times = events.filter(|_| *is_mount).into_iter().flat_map(|events| &events.fence_times);
+        fence_times
+            .filter(|time| has_change_to_lose(operations, **time, max_clock_skew))
+            .map(|time| time.saturating_sub(max_clock_skew)..=find_report_time(time + max_clock_skew))
+            .collect()
     }
 
     /// Whether a path that `operation` needs may have been absent. The other requests report that as a value.
@@ -137,6 +168,9 @@ impl ErrorChecker<'_> {
     fn has_cause(&mut self, operation: &Operation, errno: i32) -> bool {
         let Self { process, events, max_clock_skew, .. } = *self;
         let (is_fenced, may_lack_path) = (self.has_fence_during(operation), self.may_lack_path(operation));
+        let mut active_guards = self.guard_intervals.iter().filter(|interval| {
+            *interval.start() <= operation.return_time && operation.invoke_time <= *interval.end()
+        });
         let take_cause = |cursor: &mut CauseCursor, get_times: fn(&ClientEvents) -> &Vec<u64>, end_time| {
             events
                 .is_none_or(|events| cursor.take_cause(get_times(events), end_time, max_clock_skew).is_some())
@@ -184,11 +218,26 @@ impl ErrorChecker<'_> {
             }
             (libc::EIO, Request::Change(object, change)) if object.is_name() => {
                 let directory = self.directory_fences.get_mut(&object).filter(|_| change == Change::Remove);
-                let mut unreported_fences =
-                    CauseCursor { earliest_time: thread.commit_fences.earliest_time, first_unused_index: 0 };
                 take_loss(&mut thread.name_change_fences)
+                    || active_guards.next().is_some()
                     || directory.is_some_and(take_loss)
-                    || process.waits_for_admission && take_loss(&mut unreported_fences)
+            }
+            (libc::EIO, Request::Change(object, Change::Write(_)))
+                if object.kind() == ObjectKind::Overwritten =>
+            {
+                events.is_none() && process.is_mount
+                    || active_guards
+                        .any(|interval| self.refused_overwrites.insert((object, *interval.start())))
+            }
+            (libc::EIO, Request::Read(object)) if process.is_mount && object.kind() == ObjectKind::File => {
+                let failed_removals = process.operations.iter().filter(|other| {
+                    other.request == Request::Change(object, Change::Remove)
+                        && other.invoke_time <= end_time
+                        && matches!(other.response, None | Some(Response::Failed { errno: libc::EIO }))
+                });
+                let failed_read_count = self.failed_read_counts.entry(object).or_default();
+                *failed_read_count += 1;
+                *failed_read_count <= failed_removals.count()
             }
             _ => false,
         }
@@ -227,9 +276,20 @@ pub(super) fn check_errors(
     max_clock_skew: u64,
     report: &mut HistoryReport,
 ) {
-    let (threads, directory_fences) = Default::default();
-    let mut checker =
-        ErrorChecker { directories, process, events, max_clock_skew, threads, directory_fences };
+    let (threads, directory_fences, guard_intervals, refused_overwrites, failed_read_counts) =
+        Default::default();
+    let mut checker = ErrorChecker {
+        directories,
+        process,
+        events,
+        max_clock_skew,
+        threads,
+        directory_fences,
+        guard_intervals,
+        refused_overwrites,
+        failed_read_counts,
+    };
+    checker.guard_intervals = checker.list_guard_intervals();
     for operation in &process.operations {
         match operation.response {
             Some(Response::Corrupt(_)) => {

@@ -133,6 +133,9 @@ pub enum Record {
         client_name: String,
         /// Whether the client waits at the hard backlog limit, as a mount does.
         waits_for_admission: bool,
+        /// A mount guards the inputs of a lost change, so it can report one loss several times.
+        #[serde(default)]
+        is_mount: bool,
     },
     Invoke {
         thread_id: ThreadId,

@@ -42,6 +42,9 @@ impl KernelNames {
         let attributes = caller.get_attributes(inode).await?;
         self.attributes.prepare_open_reply(caller.caller().id, attributes).await;
         self.attributes.recheck_access(caller, inode, to_access_mask(flags)).await?;
+        if flags.acc_mode() == OpenAccMode::O_RDWR {
+            caller.check_new_page_writer(inode).await?;
+        }
         if flags.acc_mode() != OpenAccMode::O_WRONLY {
             caller.record_input(inode)?;
         }

@@ -106,6 +106,7 @@ impl Load {
                 process_id,
                 client_name: client_name.clone(),
                 waits_for_admission: true,
+                is_mount: true,
             });
             let is_complete = self.run_threads(mount_index, process_id, Arc::new(directory));
             if self.options.read_all {
