@@ -1,7 +1,7 @@
 """A reader that lost its shared lock in a fence gets another node's later version without an error, by sendfile or a mapping.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--mapping]
-The result is that of sendfile, and with --mapping that of SQLite.
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--mapping | --prefetch]
+The result is that of sendfile, and with --mapping that of SQLite. With --prefetch, posix_fadvise on a new descriptor precedes them.
 One SQLite read transaction (rollback journal, mmap_size > 0) sees half of a transfer, and its COMMIT succeeds.
 With --control the readers use read(2), which fails with EIO.
 """
@@ -55,6 +55,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         os.sendfile(copy, descriptor, 0, 3)
         return os.pread(copy, 3, 0)
 
+    if "--prefetch" in sys.argv:
+        os.posix_fadvise(os.open(local / "file", os.O_RDONLY), 0, 0, os.POSIX_FADV_WILLNEED)
     contents = try_call(os.pread, descriptor, 3, 0) if is_control else try_call(send_contents)
     try:
         total = pending_count + reader.execute("SELECT n FROM done").fetchall()[0][0]
