@@ -11,6 +11,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Tests had been loosened, some after a failure](checks-loosened-tests.md) |  |
 | [The old-kernel tests took over 17 minutes, and failed on a busy host](checks-old-kernel-guest-is-slow.md) |  |
 | [The fuzzers never applied a Raft command](checks-raft-commands-never-applied.md) |  |
+| [A retry lock that stayed held delayed each rename, and two tests had been weakened](checks-retry-lock-test-lost-its-partition.md) |  |
 | [Hangs, growth and errors that were seen once](checks-unconfirmed-leads.md) |  |
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
 | [An append ended the overwrite guard of a lost copy's input](clients-append-ends-overwrite-guard.md) | `clients/append-ends-overwrite-guard` |
@@ -77,7 +78,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
 | [A leadership transfer that could not succeed fenced every mount](consensus-failed-transfer-fences-idle-mounts.md) | `consensus/failed-transfer-fences-idle-mounts` |
 | [A leader change restarts the wait for a dead client](consensus-failover-extends-wait-for-dead-client.md) | `consensus/failover-extends-wait-for-dead-client` |
-| [A failover fences a cut-off mount that no call waits for](consensus-failover-fences-unawaited-mount.md) | `consensus/failover-fences-unawaited-mount` |
+| [A failover fenced a cut-off mount that no call waited for](consensus-failover-fences-unawaited-mount.md) | `consensus/failover-fences-unawaited-mount` |
 | [One hung disk on the leader stopped the cluster](consensus-hung-log-disk-stops-cluster.md) | `consensus/hung-log-disk-stops-cluster` |
 | [A commit record over 128 MiB would end the term of every leader](consensus-large-commit-ends-term.md) |  |
 | [A Raft entry that was slow to transmit was resent without end](consensus-large-removal-stops-cluster.md) | `consensus/large-removal-stops-cluster` |
@@ -134,7 +135,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a rollback on a slow clock, a running mount could never commit](known-k15-rollback-with-slow-clock.md) | `known/k15-rollback-with-slow-clock` |
 | [Writes after a rollback destroyed files that were still recoverable](known-k15-write-after-rollback-destroys-files.md) | `known/k15-write-after-rollback-destroys-files` |
 | [A client was fenced if a store request was queued for 30 leases](known-k16-queued-store-request-fences-client.md) |  |
-| [A mount that gets its new credentials late is fenced if another one waits for it](known-k16-slow-rotation-fences-mount.md) | `known/k16-slow-rotation-fences-mount` |
+| [A mount that got its new credentials late lost its uncommitted writes](known-k16-slow-rotation-fences-mount.md) | `known/k16-slow-rotation-fences-mount` |
 | [A new leader fenced a silent client that nobody waited for](known-k16-slow-rotation-fences-unawaited-mount.md) | `known/k16-slow-rotation-fences-unawaited-mount` |
 | [The watchdog kills a mount that a debugger or a cgroup freezer has stopped](known-k16-watchdog-kills-traced-mount.md) | `known/k16-watchdog-kills-traced-mount` |
 | [The item count was not checked for a replanned round with intermediate trees](known-k17-replanned-round-is-not-counted.md) |  |
@@ -254,6 +255,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [`status --wait` and a new mount failed right after `credentials rotate`](operator-commands-fail-after-rotation.md) | `operator/commands-fail-after-rotation` |
 | [A discard left files unrepaired, and named only the first](operator-discard-names-one-unrepaired-file.md) | `operator/discard-names-one-unrepaired-file` |
 | [`discard-lost-metadata` did not name files whose data became zeros](operator-discard-ranges-omit-zeroed-files.md) | `operator/discard-ranges-omit-zeroed-files` |
+| [A discard succeeded although its last scan had read nothing](operator-discard-succeeds-after-incomplete-scan.md) | `operator/discard-succeeds-after-incomplete-scan` |
 | [`discard-lost-metadata --confirm` fenced the clients of a healthy cluster](operator-discard-wrong-code-fences-clients.md) | `operator/discard-wrong-code-fences-clients` |
 | [After a discard of the root inode, every running mount failed](operator-discarded-root-needs-new-mount.md) | `operator/discarded-root-needs-new-mount` |
 | [After a rollback past the replacement of three stores, no drain ended](operator-drain-hangs-after-rollback.md) | `operator/drain-hangs-after-rollback` |
@@ -264,6 +266,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [`merge wait` did not return while a store could not write](operator-merge-wait-hangs-on-full-store.md) | `operator/merge-wait-hangs-on-full-store` |
 | [`merge wait` hung when a tree node was lost](operator-merge-wait-hangs-on-lost-node.md) | `operator/merge-wait-hangs-on-lost-node` |
 | [A mount from `mount -t logmerge` kept its caller's directory and descriptors](operator-mount-helper-keeps-caller-state.md) | `operator/mount-helper-keeps-caller-state` |
+| [After a server had moved, a shard server that started never caught up](operator-moved-server-blocks-new-shard-server.md) | `operator/moved-server-blocks-new-shard-server` |
 | [After a server had moved, every store was down](operator-moved-server-keeps-old-connections.md) | `operator/moved-server-keeps-old-connections` |
 | [An idle client probed the stores of an old cluster map](operator-moved-store-reported-unreachable.md) | `operator/moved-store-reported-unreachable` |
 | [The cluster never became healthy after `discard-lost-metadata`](operator-never-healthy-after-discard.md) | `operator/never-healthy-after-discard` |
@@ -272,6 +275,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A remount failed because the previous process still had the metrics address](operator-remount-finds-metrics-address-in-use.md) | `operator/remount-finds-metrics-address-in-use` |
 | [A restored sparse file had old data in its holes](operator-restored-file-has-old-bytes-after-discard.md) | `operator/restored-file-has-old-bytes-after-discard` |
 | [Files that were restored after a discard vanished](operator-restored-files-vanish-after-discard.md) | `operator/restored-files-vanish-after-discard` |
+| [A backup that was restored on other machines stopped the running cluster](operator-rollback-of-copy-stops-original-cluster.md) | `operator/rollback-of-copy-stops-original-cluster` |
 | [A second rollback stops a store that missed no restore](operator-second-rollback-stops-intact-store.md) | `operator/second-rollback-stops-intact-store` |
 | [Nodes that missed a restore from a cold backup brought back the abandoned history](operator-server-missed-restore-replaces-log.md) | `operator/server-missed-restore-replaces-log` |
 | [A shard server exited during `credentials rotate`](operator-shard-server-exits-on-rotation.md) | `operator/shard-server-exits-on-rotation` |
@@ -279,6 +283,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Stores at the documented minimum blocked deletes](operator-store-at-minimum-capacity-blocks-deletes.md) | `operator/store-at-minimum-capacity-blocks-deletes` |
 | [A store of format version 2 that had missed a restore counted as a replica](operator-store-missed-restore-before-upgrade.md) |  |
 | [A store that missed a restore spread wrong blocks](operator-store-missed-restore-loses-new-files.md) | `operator/store-missed-restore-loses-new-files` |
+| [A store that had missed a restore under format version 2 spread wrong blocks](operator-store-missed-restore-under-version-2.md) |  |
 | [`umount` failed with `EBUSY` because the mount was using itself](operator-umount-fails-on-idle-mount.md) | `operator/umount-fails-on-idle-mount` |
 | [`logmerge umount` unmounted the file system that covered the mount](operator-umount-removes-covering-mount.md) | `operator/umount-removes-covering-mount` |
 | [After `umount`, the mount's process still held the mount point's directory](operator-umount-returns-before-process-exit.md) | `operator/umount-returns-before-process-exit` |
@@ -297,7 +302,8 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [On a full file system, `msync` gave `EIO` and blamed a fence](pages-full-msync-reports-fence.md) | `pages/full-msync-reports-fence` |
 | [On a full file system, stores through a mapping reverted under a file lock](pages-full-writeback-reverts-locked-mapping.md) | `pages/full-writeback-reverts-locked-mapping` |
 | [On a full file system, `stat` waited until space was freed](pages-full_file_system_stalls_release.md) | `pages/full_file_system_stalls_release` |
-| [An `io_uring` read into a shared mapping is lost](pages-io_uring_read_into_mapping_lost.md) | `pages/io_uring_read_into_mapping_lost` |
+| [An `io_uring` read into a shared mapping was lost](pages-io_uring_read_into_mapping_lost.md) | `pages/io_uring_read_into_mapping_lost` |
+| [A read into a shared mapping is lost if the mount cannot find its buffer](pages-io_uring_worker_read_into_mapping_lost.md) | `pages/io_uring_worker_read_into_mapping_lost` |
 | [In legacy mode, `pread` and `pwrite` of one page deadlocked](pages-legacy_read_write_deadlock.md) | `pages/legacy_read_write_deadlock` |
 | [In legacy mode, a stopped mount served a modified page past its lease](pages-legacy_sendfile_stale_after_stop.md) | `pages/legacy_sendfile_stale_after_stop` |
 | [With `--local-posix-locks`, a full file system still reverted SQLite's WAL index](pages-local-locks-revert-wal-index.md) | `pages/local-locks-revert-wal-index` |
@@ -326,6 +332,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The library returned its retryable error after a partial write](programs-library-retryable-partial-write.md) |  |
 | [A writeback overwrote a later mtime](programs-mapped-store-overwrites-mtime.md) | `programs/mapped-store-overwrites-mtime` |
 | [The append barrier covered only 1,024 files in an outage](programs-outage-gives-many-appenders-sigxfsz.md) |  |
+| [In a server outage, an append through overlayfs gets `SIGXFSZ`](programs-overlay-outage-gives-append-sigxfsz.md) | `programs/overlay-outage-gives-append-sigxfsz` |
 | [Another node's rename unmounted a job's tmpfs](programs-remote-rename-detaches-submount.md) | `programs/remote-rename-detaches-submount` |
 | [Two nodes got one `fcntl` write lock that was relative to `SEEK_END`](programs-seek-end-lock-excludes-nobody.md) | `programs/seek-end-lock-excludes-nobody` |
 | [Each release of a file examined every descriptor of a process under `ulimit -f`](programs-size-limit-makes-release-scan-descriptors.md) |  |

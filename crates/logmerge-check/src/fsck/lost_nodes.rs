@@ -15,12 +15,13 @@ pub struct LostMetadata {
     pub key_ranges: Vec<KeyRange>,
 }
 
-/// Reads all metadata. Fails if a store that may hold an unreadable node does not answer.
+/// Reads all metadata. Fails if a store that may hold an unreadable node does not answer, or if no node is lost
+/// but one was unreadable, since a lost one may be below it.
 pub async fn find_lost_metadata(transport: Transport) -> Result<Vec<LostMetadata>, FsckError> {
     let report = check_cluster(transport.clone(), &FsckOptions::default(), &|_| {}).await?;
     let server_client = ServerClient::new(transport.clone());
     let block_client = BlockClient::new(transport, server_client.clone());
-    let mut losses = Vec::new();
+    let (mut losses, node_count) = (Vec::new(), report.unreadable_nodes.len());
     for (node, owner, bounds) in report.unreadable_nodes.into_values() {
         if !block_client.is_block_lost(node.block).await? {
             continue;
@@ -41,6 +42,9 @@ pub async fn find_lost_metadata(transport: Transport) -> Result<Vec<LostMetadata
             is_in_log_tree: matches!(owner, SegmentKind::Log(_)),
             key_ranges,
         });
+    }
+    if losses.is_empty() && node_count > 0 {
+        return Err(FsckError::IncompleteScan { node_count });
     }
     Ok(losses)
 }

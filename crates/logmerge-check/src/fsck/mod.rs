@@ -73,6 +73,10 @@ pub enum FsckError {
     #[error("unexpected response from the leader")]
     UnexpectedResponse,
     #[error(
+        "some tree nodes were unreadable, but are not lost; repeat the command when every store answers (node_count={node_count})"
+    )]
+    IncompleteScan { node_count: usize },
+    #[error(
         "snapshot was lost in every attempt: the leader changed, or a store is nearly full and clients are writing \
          (attempt_count={MAX_ATTEMPT_COUNT})"
     )]

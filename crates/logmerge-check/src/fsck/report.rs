@@ -167,6 +167,13 @@ impl ProblemLog {
 
     pub fn create_report(&self, totals: FsckTotals) -> FsckReport {
         let mut report = FsckReport { totals, ..self.0.lock().clone() };
+        // An unreadable node may hold the inode or the chunks that seem to be missing.
+        if report.problem_counts.contains_key(&ProblemKind::UnreadableNode) {
+            let is_certain =
+                |kind: &_| ![ProblemKind::MissingInode, ProblemKind::ContentLength].contains(kind);
+            report.problem_counts.retain(|kind, _| is_certain(kind));
+            report.problems.retain(|problem| is_certain(&problem.kind));
+        }
         report.problems.sort();
         report
     }

@@ -21,6 +21,12 @@ impl ServerId {
     pub fn voter_index(self) -> Option<u32> {
         (self < Self::FIRST_SHARD_SERVER).then_some(self.0 as u32)
     }
+
+    /// Each node reaches a voter at the address in its own configuration, and a shard server at `reported_address`.
+    pub fn get_address<'a>(self, reported_address: &'a str, voter_addresses: &'a [String]) -> &'a str {
+        let voter_address = self.voter_index().and_then(|index| voter_addresses.get(index as usize));
+        voter_address.map_or(reported_address, String::as_str)
+    }
 }
 
 impl fmt::Display for ServerId {
@@ -63,8 +69,8 @@ pub struct ServerProbe {
     /// The answer waits, for at most `max_wait`, until the server has applied this index.
     pub applied_index: u64,
     pub max_wait: Duration,
-    /// The address of the server from which a shard server gets the Raft log.
-    pub feed_source: Option<String>,
+    /// The server from which a shard server gets the Raft log, and the leader's address for it.
+    pub feed_source: Option<(ServerId, String)>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

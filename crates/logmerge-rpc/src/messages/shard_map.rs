@@ -26,10 +26,8 @@ pub struct HostSpec {
 }
 
 impl HostSpec {
-    /// Each node reaches a voter at the address in its own configuration.
     pub fn get_address<'a>(&'a self, voter_addresses: &'a [String]) -> &'a str {
-        let voter_index = self.id.server_id.voter_index();
-        voter_index.and_then(|index| voter_addresses.get(index as usize)).unwrap_or(&self.address)
+        self.id.server_id.get_address(&self.address, voter_addresses)
     }
 }
 

@@ -235,8 +235,9 @@ impl Registration {
             if leader.is_none_or(|(term, _)| term <= probe.term) {
                 *leader = Some((probe.term, probe.leader_index));
                 self.probe_received.notify_one();
-                if let Some(address) = probe.feed_source.take() {
-                    self.replica.set_source(address);
+                if let Some((source_id, address)) = probe.feed_source.take() {
+                    let voter_addresses = self.context.transport.server_addresses();
+                    self.replica.set_source(source_id.get_address(&address, voter_addresses).to_owned());
                 }
             }
         }

@@ -183,6 +183,9 @@ impl Witnesses {
         {
             // A store that can connect has asked for the generation by then.
             sleep(lease / 5).await;
+            if self.leadership.is_store_address_unconfirmed(store_id, address)? {
+                continue;
+            }
             let result = client.call(&WitnessRequest::GetReport, lease).await;
             let Some(report) = result.ok().filter(|report| report.store_id == store_id) else { continue };
             if report.accepted_nonce == self.leadership.generation_nonce() {
@@ -204,6 +207,9 @@ impl Witnesses {
         let client = RpcClient::<_, WitnessReport>::new(self.transport.clone(), address, Service::Witness);
         let (mut request, mut required_position) =
             (WitnessRequest::GetReport, self.required_position.subscribe());
+        while self.leadership.is_store_address_unconfirmed(store_id, address)? {
+            sleep(lease / 100).await;
+        }
         loop {
             let Some(report) =
                 client.call(&request, lease).await.ok().filter(|report| report.store_id == store_id)

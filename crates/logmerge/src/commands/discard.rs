@@ -91,6 +91,10 @@ async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::R
         file_system.close().await?;
         ensure!(failed_inodes.is_empty(), "repair failed; remove these files (inodes={failed_inodes:?})");
     }
+    ensure!(
+        !report.problem_counts.contains_key(&ProblemKind::UnreadableNode),
+        "some tree nodes were unreadable, so their files were not checked; repeat the command when every store answers"
+    );
     Ok(())
 }
 

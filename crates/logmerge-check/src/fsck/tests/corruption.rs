@@ -183,11 +183,7 @@ async fn corrupt_trees_and_ledgers_are_found() {
     for (name, edit, expected) in cases {
         let mut image = Image::build(rename_file, true).await;
         edit(&mut image);
-        let (mut report, _) = image.run_check().await;
-        if expected.contains(&UnreadableNode) {
-            // The entries after an unreadable leaf may belong to a directory in it.
-            report.problem_counts.remove(&MissingInode);
-        }
+        let (report, _) = image.run_check().await;
         assert_problem_kinds(name, &report, expected);
     }
 }

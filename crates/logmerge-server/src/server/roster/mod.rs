@@ -218,7 +218,7 @@ impl Roster {
                 term: self.leadership.term(),
                 applied_index,
                 max_wait: self.get_round_interval() * 3 / 4,
-                feed_source: source_addresses.get(&server_id).cloned(),
+                feed_source: peer.feed_source.zip(source_addresses.get(&server_id).cloned()),
             });
             let client = peer.client.clone();
             probes.push(async move {
