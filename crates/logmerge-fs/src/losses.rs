@@ -602,14 +602,17 @@ impl LossTracker {
             {
                 (guard.has_refused_owner, guard.has_refused_owner_rename) = (true, true);
             }
-            // The lost changes cannot have been derived from a later file.
-            let removes_later_file =
-                source.is_none() && removed.is_some_and(|inode| changes.later_files.contains(&inode));
+            // The lost changes cannot have been derived from a later file, unless further failed writebacks have joined them.
+            let removes_later_file = source.is_none()
+                && changes.failed_writeback.is_none()
+                && removed.is_some_and(|inode| changes.later_files.contains(&inode));
             changes.guarded_caller_ids.contains(&caller.caller.id)
                 || source.is_some_and(|inode| changes.inodes.contains(&inode))
-                || process.filter(|_| !removes_later_file).is_some_and(|process| {
+                || process.is_some_and(|process| {
                     let mut guards = changes.mount_guards.iter();
-                    guards.any(|(owner, guard)| guard.refuses_removal(*owner, process, source.is_some()))
+                    !removes_later_file
+                        && guards
+                            .any(|(owner, guard)| guard.refuses_removal(*owner, process, source.is_some()))
                         || removed.is_some_and(|inode| changes.inputs.is_guarded(inode, process))
                 })
         });
