@@ -21,7 +21,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
 | [A crash leaves a part of a `writev` committed](clients-crash-commits-partial-writev.md) | `clients/crash-commits-partial-writev` |
-| [A descendant of a process that lost a lock fails other processes' mappings](clients-descendant-fails-unrelated-mapping.md) | `clients/descendant-fails-unrelated-mapping` |
+| [A descendant of a process that had lost a lock failed other processes' mappings](clients-descendant-fails-unrelated-mapping.md) | `clients/descendant-fails-unrelated-mapping` |
 | [SQLite in WAL mode still lost acknowledged transactions after a refused writeback](clients-failed-connection-keeps-old-wal-index.md) | `clients/failed-connection-keeps-old-wal-index` |
 | [A failed lock request ended the guard of a lock holder's child](clients-failed-lock-request-ends-descendant-guard.md) | `clients/failed-lock-request-ends-descendant-guard` |
 | [`F_SETLEASE` excludes no other node](clients-file-lease-ignores-other-nodes.md) | `clients/file-lease-ignores-other-nodes` |
@@ -54,22 +54,27 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The overwrite guard refused files that another node had created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
+| [After a fence, a copy that replaced a refused `link` published a truncated file](clients-refused-link-publishes-lost-output.md) | `clients/refused-link-publishes-lost-output` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
+| [The removal guard refused files that the mount had created after the fence](clients-removal-guard-refuses-newer-files.md) | `clients/removal-guard-refuses-newer-files` |
 | [A process that had handled a refused removal got a second error from its next rename](clients-repeated-removal-is-followed-by-second-error.md) | `clients/repeated-removal-is-followed-by-second-error` |
 | [After a fence, a directory failed to open although its repeated rename had succeeded](clients-repeated-rename-fails-directory-open.md) | `clients/repeated-rename-fails-directory-open` |
-| [After a fence, `shutil.move` of an intact file hides the refused rename](clients-shutil-move-of-intact-file-ends-guard.md) | `clients/shutil-move-of-intact-file-ends-guard` |
-| [After a fence, `shutil.move` copies a truncated output that another process wrote](clients-shutil-move-publishes-lost-directory-of-child.md) | `clients/shutil-move-publishes-lost-directory-of-child` |
+| [A weaker or unrelated lock ended the guard of a lock holder's child](clients-shared-lock-ends-descendant-guard.md) | `clients/shared-lock-ends-descendant-guard` |
+| [After a fence, `shutil.move` of an intact file hid the refused rename](clients-shutil-move-of-intact-file-ends-guard.md) | `clients/shutil-move-of-intact-file-ends-guard` |
+| [After a fence, `shutil.move` copied a truncated output that another process had written](clients-shutil-move-publishes-lost-directory-of-child.md) | `clients/shutil-move-publishes-lost-directory-of-child` |
 | [`shutil.move` of a directory published a truncated file after a fence](clients-shutil-move-publishes-lost-directory.md) | `clients/shutil-move-publishes-lost-directory` |
 | [`shutil.move` published a truncated output after a fence](clients-shutil-move-publishes-lost-output.md) | `clients/shutil-move-publishes-lost-output` |
 | [A slow commit let a read see a part of a `writev`](clients-slow-commit-exposes-partial-writev.md) | `clients/slow-commit-exposes-partial-writev` |
 | [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
 | [A fence undid an acknowledged SQLite transaction](clients-sqlite-loses-transaction-in-fence.md) | `clients/sqlite-loses-transaction-in-fence` |
+| [`touch` ended the overwrite guard of a lost copy's input](clients-touch-ends-overwrite-guard.md) | `clients/touch-ends-overwrite-guard` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
-| [`umount` waits for the servers once the lease has expired, although another namespace has the file system](clients-umount-hangs-after-lease-expiry.md) | `clients/umount-hangs-after-lease-expiry` |
+| [`umount` waited for the servers once the lease had expired, although another namespace had the file system](clients-umount-hangs-after-lease-expiry.md) | `clients/umount-hangs-after-lease-expiry` |
 | [`umount` waited for the servers although another namespace had the file system](clients-umount-hangs-without-leader.md) | `clients/umount-hangs-without-leader` |
-| [`umount` of a `_netdev` mount commits nothing while another namespace has the file system](clients-umount-of-netdev-mount-skips-commit.md) | `clients/umount-of-netdev-mount-skips-commit` |
-| [`umount2(2)` commits nothing while only another namespace or a newer bind mount has the file system](clients-umount-system-call-skips-commit.md) | `clients/umount-system-call-skips-commit` |
-| [Some forms of `umount` commit nothing while another namespace has the file system](clients-umount-with-relative-path-skips-commit.md) | `clients/umount-with-relative-path-skips-commit` |
+| [Unmounting a new bind mount or a namespace's copy commits nothing](clients-umount-of-copy-skips-commit.md) | `clients/umount-of-copy-skips-commit` |
+| [`umount` of a `_netdev` mount committed nothing while another namespace had the file system](clients-umount-of-netdev-mount-skips-commit.md) | `clients/umount-of-netdev-mount-skips-commit` |
+| [`umount2(2)` committed nothing while only another namespace or a newer bind mount had the file system](clients-umount-system-call-skips-commit.md) | `clients/umount-system-call-skips-commit` |
+| [Some forms of `umount` committed nothing while another namespace had the file system](clients-umount-with-relative-path-skips-commit.md) | `clients/umount-with-relative-path-skips-commit` |
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
@@ -128,7 +133,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a fence, `cp a b && rm a` lost both files](known-k13-copy-then-remove-loses-both.md) | `known/k13-copy-then-remove-loses-both` |
 | [After a fence, another node removes the input of a lost copy](known-k13-other-node-removes-input.md) | `known/k13-other-node-removes-input` |
 | [After a fence, another login session removed the input of a lost copy](known-k13-other-session-removes-input.md) | `known/k13-other-session-removes-input` |
-| [After a fence, a process truncated the input of its own lost copy](known-k13-process-overwrites-own-input.md) | `known/k13-process-overwrites-own-input` |
+| [After a fence, a process overwrote the input of its own lost copy](known-k13-process-overwrites-own-input.md) | `known/k13-process-overwrites-own-input` |
 | [Servers on old disk copies served old data while the stores were down](known-k14-old-servers-serve-without-stores.md) | `known/k14-old-servers-serve-without-stores` |
 | [A second recovery asked for no confirmation and lost a synced file](known-k14-two-recoveries-lose-commits.md) | `known/k14-two-recoveries-lose-commits` |
 | [Servers on a recent disk copy lost acknowledged commits and reported health](known-k14-young-disk-copy-undetected.md) | `known/k14-young-disk-copy-undetected` |
@@ -323,6 +328,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The TLB barrier deadlocked the mount process](pages-tlb_barrier_deadlocks_mount.md) | `pages/tlb_barrier_deadlocks_mount` |
 | [A truncation after a store through a mapping could take an eighth of a lease](pages-truncation-stalls-during-release.md) |  |
 | [The thread that lost a store through a mapping could remove its input](pages-unlink_succeeds_after_lost_store.md) | `pages/unlink_succeeds_after_lost_store` |
+| [A thread that waited in `open(O_CREAT)` stalled calls on another file](pages-waiting-creator-stalls-other-calls.md) | `pages/waiting-creator-stalls-other-calls` |
 | [A prefetch through a write-only descriptor made the mount spin](pages-write_hangs_after_fadvise.md) | `pages/write_hangs_after_fadvise` |
 | [`sendfile` returned zeros after an append raced a remote truncation](pages-write_reads_as_zeros_after_truncation.md) | `pages/write_reads_as_zeros_after_truncation` |
 | [The append barrier stalled both nodes beside `setxattr` or a zeroed range](programs-append-barrier-stalls-with-setxattr.md) |  |
@@ -374,6 +380,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A report of many file locks delayed a failover](stress-lock-report-stalls-failover.md) | `stress/lock-report-stalls-failover` |
 | [An idle mount held 1.5 GiB for 28 MiB of data](stress-truncated-writes-pin-buffers.md) | `stress/truncated-writes-pin-buffers` |
 | [A test of mapped pages failed on a busy host](tests-periodic-writeback-unmaps-page.md) |  |
+| [A scenario went on before its `SIGSTOP` had taken effect](tests-scenario-runs-ahead-of-stop.md) |  |
 | [A directory's times changed after its last writer had returned](times-directory-time-changes-after-last-write.md) | `times/directory-time-changes-after-last-write` |
 | [Reading a mapped file changed its times](times-mapped-file-time-changes-without-store.md) | `times/mapped-file-time-changes-without-store` |
 | [Unreachable shard hosts delayed locks and fences for too long](unreachable-hosts-delay-locks.md) |  |

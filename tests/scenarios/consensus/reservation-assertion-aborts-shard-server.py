@@ -14,7 +14,7 @@ from pathlib import Path
 
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, wait_until
+from fixture.processes import require, send_signal, wait_until
 
 
 def count_shards(cluster: NetworkCluster, node: str) -> int:
@@ -58,7 +58,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     time.sleep(12)
     if not is_control:
         # A pause of over a tenth of a lease makes the leader take the shard.
-        process.send_signal(signal.SIGSTOP)
+        send_signal(process.pid, signal.SIGSTOP)
         map_count = cluster.read_log("server-0").count('"shard_map"')
         require(
             wait_until(lambda: cluster.read_log("server-0").count('"shard_map"') > map_count, 15),

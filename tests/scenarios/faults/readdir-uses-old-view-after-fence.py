@@ -14,6 +14,7 @@ import time
 from fixture.files import write_synced_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.loopback_cluster import LoopbackCluster
+from fixture.processes import send_signal
 
 FILE_COUNT = 14_000
 REMOVED_NAMES = {"file-13001", "file-13002", "file-13003"}
@@ -47,7 +48,7 @@ def run_test(binary, directory, is_control):
     names += [entry.name for entry in itertools.islice(stream, 3000)]
     write_synced_file(local / "status", b"synced")  # Commits the changes.
 
-    cluster.processes["mount-0"].send_signal(signal.SIGSTOP)
+    send_signal(cluster.processes["mount-0"].pid, signal.SIGSTOP)
     if IS_CONTROL:
         time.sleep(12)
     else:

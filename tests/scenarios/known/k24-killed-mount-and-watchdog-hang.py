@@ -14,7 +14,7 @@ from pathlib import Path
 
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, run_command, start_process, wait_until
+from fixture.processes import require, run_command, send_signal, start_process, wait_until
 
 OBSERVATION_SECONDS = 40
 PR_SET_DUMPABLE = 4
@@ -60,7 +60,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     start_process(read_mapping, path)
     require(wait_until(lambda: flags[IS_MAPPED], 30), "the file was not mapped")
     watchdog_ids = list_children(mount_id)
-    os.kill(mount_id, signal.SIGSTOP)
+    send_signal(mount_id, signal.SIGSTOP)
     time.sleep(0.3)
     flags[START_FAULT] = 1
     time.sleep(12)

@@ -12,7 +12,7 @@ from pathlib import Path
 
 from fixture.isolation import get_example_path, run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, start_process, wait_for_exit
+from fixture.processes import require, send_signal, start_process, wait_for_exit
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
@@ -39,7 +39,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
 
     require(holder.stdout.readline() == "opened\n", "the holder did not open the file")
     print("first read:", call_holder("read"))
-    holder.send_signal(signal.SIGSTOP)
+    send_signal(holder.pid, signal.SIGSTOP)
     # The change waits for the holder's shared lock, so the leader fences the holder after 11 s.
     process_id = start_process(os.utime, path)
     time.sleep(3 if is_control else 14)

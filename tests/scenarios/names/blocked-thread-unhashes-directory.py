@@ -12,7 +12,7 @@ import time
 from fixture.files import check_result, libc, read_file, try_call, write_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.local_cluster import get_mount_pid, start_cluster
-from fixture.processes import start_child
+from fixture.processes import send_signal, start_child
 
 USER_ID = 47001
 
@@ -32,7 +32,7 @@ def main(binary, directory, is_control):
             signal.setitimer(signal.ITIMER_REAL, 0.002)
         os.statvfs(mount_c)
 
-    os.kill(get_mount_pid(directory, 2), signal.SIGSTOP)
+    send_signal(get_mount_pid(directory, 2), signal.SIGSTOP)
     wait_for_child = start_child(look_up_and_block, USER_ID)
     time.sleep(1)
     state = open(f"/proc/{wait_for_child.pid}/stat").read().rpartition(")")[2].split()[0]

@@ -12,7 +12,7 @@ import time
 from fixture.files import check_result, libc, read_file, try_call, write_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.local_cluster import get_mount_pid, start_cluster
-from fixture.processes import switch_user
+from fixture.processes import send_signal, switch_user
 
 USER_ID = 47001
 CALLS = {
@@ -38,7 +38,7 @@ def main(binary, directory, is_control):
             os.stat(f"{mount_b}/{index}/{path}")
             os.stat(f"{parent}/{path}")
 
-        os.kill(get_mount_pid(directory, 1), signal.SIGSTOP)
+        send_signal(get_mount_pid(directory, 1), signal.SIGSTOP)
         pid = os.fork()
         if pid == 0:
             signal.signal(signal.SIGINT, signal.SIG_DFL)

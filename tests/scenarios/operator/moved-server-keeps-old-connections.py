@@ -10,7 +10,7 @@ import time
 
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.loopback_cluster import LoopbackCluster
-from fixture.processes import run_shell
+from fixture.processes import run_shell, send_signal
 
 MAX_RESTART_COUNT = 20
 
@@ -46,7 +46,7 @@ def main(binary, directory, is_control):
     cluster.wait_for_health()
 
     old_process = cluster.processes.pop("server-2")
-    old_process.send_signal(signal.SIGSTOP)
+    send_signal(old_process.pid, signal.SIGSTOP)
     time.sleep(10)
     cluster.move_server("server-2", "127.0.7.1")
     del cluster.node_config_paths["server-2"]

@@ -18,6 +18,7 @@ import time
 from fixture.files import write_synced_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.network_cluster import NetworkCluster
+from fixture.processes import send_signal
 
 
 def test_sendfile(binary, directory, is_control):
@@ -35,7 +36,7 @@ def test_sendfile(binary, directory, is_control):
         os.pread(reader, 3, 0)
     mapping = mmap.mmap(os.open(mounts[0] / "file", os.O_RDWR), 4096)
     mapping[100] = 1
-    cluster.processes["mount-0"].send_signal(signal.SIGSTOP)
+    send_signal(cluster.processes["mount-0"].pid, signal.SIGSTOP)
     writer = os.open(mounts[1] / "file", os.O_WRONLY)
     os.pwrite(writer, b"new", 0)
     os.fsync(writer)

@@ -12,7 +12,7 @@ import time
 
 from fixture.isolation import IS_CONTROL, SETUP_FAILED, run_scenario
 from fixture.local_cluster import LocalCluster
-from fixture.processes import run_in_child, start_process, wait_for_exit
+from fixture.processes import run_in_child, send_signal, start_process, wait_for_exit
 
 FILE_COUNT = 15000 if IS_CONTROL else 19000
 
@@ -51,7 +51,7 @@ def main(binary, directory, is_control):
     follower_pids = [cluster.get_pid(f"server-{index}") for index in range(3) if index != leader_index]
     os.write(writer, b"2")
     for pid in follower_pids:
-        os.kill(pid, signal.SIGSTOP)
+        send_signal(pid, signal.SIGSTOP)
     start_time = time.monotonic()
     # Makes mount A commit, with an early release that waits for that commit.
     reader_pid = start_process(lambda: os.fstat(reader) and 0)
