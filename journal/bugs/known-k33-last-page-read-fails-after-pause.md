@@ -15,9 +15,16 @@ The `ETIMEDOUT` of the same report came from a wait cycle with a write, which is
 | Lower the size by a short READ, which zeros nothing | The kernel ignores it after any invalidation since the request, and the mount learns that only after the padding is readable |
 | Send no size while a READ of its page is pending | That READ is what needs the size |
 
-**Failed attempt.** With direct I/O for every read-only descriptor, the script still got `EIO`, after 15 pauses: `sendfile` used the page cache regardless.
+| Failed attempt, at load averages of 115 to 220 | Errors | Outcome |
+|---|---|---|
+| None | 29 in 80 pauses | |
+| Answer the READ once the thread's kernel stack shows `invalidate_inode_pages2`, which follows the zeroing | 11 in 40 | The thread usually waits before the zeroing, in `__filemap_get_folio` |
+| That, and `SCHED_FIFO` for restoring threads | 15 in 120 | It only narrows the race. Up to 64 such threads can drop large files' pages, and could starve the lease's renewal |
+| Direct I/O for every read-only descriptor (load not recorded) | 2 in 15 | `sendfile` used the page cache regardless |
 
 `pages/growing_files_after_pauses` runs the same workload, and checks that no reader gets zeros or stays blocked.
 
 **Without a pause.** The script's control failed too, at its lease of 1 s and a load average of 300: a release gave up on a restoring thread after an eighth of the lease. It now waits up to a whole lease for a thread
 that has been given a size (`pages/release-abandons-restoring-thread`, which fails without that wait). The caller of a SETATTR still has only that eighth, and the control still failed in 1 of 2 runs at a load average of 130. One run at the default lease passed.
+
+`posix::lease_expiry::reply_that_a_stop_has_delayed_restores_no_old_page_or_size` can meet this bug too, as a short `sendfile`. It failed 2 of 16 runs at a load average above 100.
