@@ -1,5 +1,16 @@
-# The wait for a mount whose large packets are dropped can exceed 1.9 leases
+# A store counted as reachable although only small packets passed
 
-Script: `consensus/mtu-black-hole-extends-wait`, an expected failure. Found by a tester (a model). It remains from [the repeated waits](consensus-mtu-black-hole-blocks-others-repeatedly.md).
+Testers (models) found four forms. They remained from [the repeated waits](consensus-mtu-black-hole-blocks-others-repeatedly.md).
 
-**Open.** Single waits took 1.8 to 3.0 leases. The probable cause is that a write which has been pending for two thirds of a lease counts as waiting for a busy store, which extends the client's revocations. No fix was attempted.
+| Scenario | Path without large packets | Effect |
+|---|---|---|
+| `consensus/store-mtu-black-hole-fences-mounts` | From every node to a store, while another is down | The leader saw no outage, and fenced a healthy mount, which lost a write |
+| `consensus/leader-mtu-black-hole-stops-merging` | From the stores to the leader | It kept leading, and merging stopped |
+| `locks/flock-holder-with-mtu-black-hole` | From a mount to the stores | It kept its file lock without a deadline |
+| `consensus/mtu-black-hole-extends-wait` | The same | Others waited for up to 3 leases instead of 1.9 |
+
+**Cause.** A handshake fits in small packets. So the leader's probes succeeded, and each reconnection of a client cleared `RpcClient::is_down`.
+
+**Fix.** `exchange_padded_ping` sends 9 KiB in each direction. Every probe of a store by a server includes it, and so does a connection to a store after one has timed out.
+
+**Tests.** The scripts. **Cost.** 18 KiB for each store in half a lease at the leader, and for each such reconnection. The wire protocol changes.

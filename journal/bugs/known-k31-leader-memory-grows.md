@@ -11,4 +11,16 @@ K31. A model reproduced it with `bench churn --clients 4 --rate 1500` and `raft_
 
 **Fix.** A queue shrinks when it is under a quarter full. **Test.** `partition_frees_its_queue_when_another_one_has_used_the_capacity`. **Cost.** Reallocations.
 
-The remaining growth, about 2.5 MiB a minute, was not explained. The followers grew by 9 and 15 MiB in those 19 minutes.
+## The remaining growth
+
+A heap profile found no leak. The same load ran for 29 minutes on a busy host, which did not sustain the rate. That build had caches of 8 and 2 MiB in place of 128 and 32, so that they filled early,
+and used jemalloc's sampling profiler. The leader's live heap in ten dumps, in MiB:
+
+| Part | 1 | 2 | 3 | 4 | 5 | 6 | 7 | 8 | 9 | 10 |
+|---|---|---|---|---|---|---|---|---|---|---|
+| All | 14.1 | 16.4 | 21.4 | 18.5 | 19.5 | 16.0 | 17.4 | 15.0 | 21.4 | 19.5 |
+| Commands in the Raft log | 1.8 | 4.1 | 6.4 | 2.9 | 5.9 | 2.1 | 4.9 | 2.4 | 4.1 | 2.5 |
+| `Ledger::recent_changes` | 0.1 | 0.5 | 0.6 | 0.8 | 0.8 | 0.8 | 0.9 | 0.9 | 1.0 | 1.0 |
+
+The log grows until each snapshot, and the ledger keeps at most 262,144 changes. Anonymous memory was between 39 and 49 MiB from minute 7 on.
+An unchanged release build beside it grew from 164 MiB in minute 10 to 187 MiB in minute 32, and its followers by 10 MiB each. Its heap was not profiled.

@@ -133,6 +133,35 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
     }
 }
 
+/// Fails if the peer is silent for `timeout`. It sends small pings while a slow link delivers the padded one.
+async fn exchange_padded_ping<Response: DeserializeOwned>(
+    sender: &Sender<Envelope<()>>,
+    receiver: &mut Receiver<Envelope<Response>>,
+    timeout: Duration,
+) -> Result<(), RpcError> {
+    sender.send(&Envelope::create_padded_ping())?;
+    let create_error =
+        |_| RpcError::TimedOut(format!("no answer to a large ping; check the MTU (timeout={timeout:?})"));
+    while !matches!(
+        tokio::time::timeout(timeout, receiver.receive()).await.map_err(create_error)??,
+        Envelope::PaddedPing(_)
+    ) {}
+    Ok(())
+}
+
+impl Transport {
+    /// Succeeds if a handshake and a large message in each direction pass. `timeout` applies to each of the two steps.
+    pub async fn probe_peer(
+        &self,
+        address: &str,
+        service: Service,
+        timeout: Duration,
+    ) -> Result<(), RpcError> {
+        let (sender, mut receiver) = self.connect_with_timeout(address, service, timeout).await?;
+        exchange_padded_ping::<()>(&sender, &mut receiver, timeout).await
+    }
+}
+
 /// A request that has been sent. Dropping it discards the response.
 pub struct PendingResponse<Response> {
     peer: Arc<Peer<Response>>,
@@ -226,6 +255,9 @@ impl<Response: DeserializeOwned> Peer<Response> {
 
     /// Connects, delivers responses until the connection ends, and fails the remaining requests.
     async fn run_connection(&self, previous_error: Option<RpcError>, has_answered: &mut bool) -> RpcError {
+        // A path that drops only large packets passes the handshake, and must not make the store seem reachable again.
+        let needs_padded_ping =
+            matches!((self.service, &previous_error), (Service::Store(_), Some(RpcError::TimedOut(_))));
         // Requests to a peer that was down wait for one probe interval, not for the handshake timeout.
         let fail_waiting_requests = async {
             sleep(self.probe_interval).await;
@@ -234,8 +266,17 @@ impl<Response: DeserializeOwned> Peer<Response> {
             }
             std::future::pending().await
         };
-        let connect =
-            self.transport.connect_with_timeout(&self.address, self.service, self.get_silence_timeout());
+        let connect = async {
+            let timeout = self.get_silence_timeout();
+            let (sender, mut receiver) =
+                self.transport.connect_with_timeout(&self.address, self.service, timeout).await?;
+            if needs_padded_ping {
+                exchange_padded_ping(&sender, &mut receiver, timeout)
+                    .await
+                    .map_err(|error| error.add_peer_address(&self.address))?;
+            }
+            Ok((sender, receiver))
+        };
         let result = tokio::select! {
             biased;
             result = connect => result,
@@ -280,7 +321,7 @@ impl<Response: DeserializeOwned> Peer<Response> {
                 biased;
                 received = receiver.receive() => {
                     match received {
-                        Ok(Envelope::Ping) => {}
+                        Ok(Envelope::Ping | Envelope::PaddedPing(_)) => {}
                         Ok(Envelope::Call { request_id, body }) => {
                             *has_answered = true;
                             let waiter = connection.waiters.lock().remove(&request_id);

@@ -16,6 +16,15 @@ pub(crate) enum Envelope<T> {
         request_id: u64,
         body: T,
     },
+    /// Answered by `PaddedPing`.
+    PaddedPing(Vec<u8>),
+}
+
+impl<T> Envelope<T> {
+    /// The message exceeds a jumbo frame.
+    pub fn create_padded_ping() -> Self {
+        Self::PaddedPing(vec![0; 9216])
+    }
 }
 
 impl Incoming {
@@ -49,6 +58,7 @@ impl Incoming {
                 Some(result) = replies.next() => result,
                 received = receiver.receive_with_progress(&mut report_progress), if replies.len() < max_concurrency => match received {
                     Ok(Envelope::Ping) => sender.send(&Envelope::Ping),
+                    Ok(Envelope::PaddedPing(_)) => sender.send(&Envelope::create_padded_ping()),
                     Ok(Envelope::Call { request_id, body }) => {
                         let reply = handler(body);
                         replies.push(async move {

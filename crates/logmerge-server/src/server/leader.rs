@@ -141,7 +141,7 @@ impl Leader {
 
     /// While a group, the Raft log or its witnesses' record is unwritable, a healthy client may be unable to commit and release a lock. A fence
     /// would only discard its changes. Silent and evicted clients are still fenced, and so are those that are cut off: they
-    /// cannot reach a majority of some group, counting only the stores that are available.
+    /// cannot reach a majority of some group, counting only the stores that are available, or cannot write to a group that those can.
     pub async fn extend_revocations_during_store_outages(
         &self,
         witnesses: &Witnesses,
@@ -181,11 +181,20 @@ impl Leader {
             let is_available = |id: &StoreId| {
                 availability_start_times.get(id).is_some_and(|time| time.elapsed() >= self.lease())
             };
-            let available_ids = store_ids.iter().copied().filter(is_available).collect();
-            self.sessions.update_store_availability(is_outage, available_ids, |unreachable_ids| {
-                let available_ids = Vec::from_iter(unreachable_ids.iter().copied().filter(is_available));
-                !available_ids.is_empty() && count_writable_groups(map, &available_ids) > 0
-            });
+            let available_ids = Vec::from_iter(store_ids.iter().copied().filter(is_available));
+            let is_cut_off = |unreachable_ids: &[StoreId]| {
+                let (missed_ids, reached_ids): (Vec<_>, Vec<_>) =
+                    available_ids.iter().partition(|id| unreachable_ids.contains(id));
+                !missed_ids.is_empty()
+                    && (count_writable_groups(map, &missed_ids) > 0
+                        || count_writable_groups(map, &reached_ids)
+                            < count_writable_groups(map, &available_ids))
+            };
+            self.sessions.update_store_availability(
+                is_outage,
+                available_ids.iter().copied().collect(),
+                is_cut_off,
+            );
         }
     }
 

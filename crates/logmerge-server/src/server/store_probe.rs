@@ -15,21 +15,19 @@ use logmerge_format::StoreId;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 use logmerge_rpc::{Service, Transport};
-use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::leader::call_voters;
 use super::{Leader, Node, Witnesses};
 
-/// Returns the stores that complete a handshake.
+/// Returns the stores that complete a handshake and exchange a large message, as a block would need.
 pub(super) async fn probe_stores(
     transport: &Transport,
     addresses: &BTreeMap<StoreId, String>,
     probe_timeout: Duration,
 ) -> Vec<StoreId> {
     let probes = addresses.iter().map(|(store_id, address)| async move {
-        let connection =
-            timeout(probe_timeout, transport.connect::<(), ()>(address, Service::Store(*store_id))).await;
-        matches!(connection, Ok(Ok(_))).then_some(*store_id)
+        transport.probe_peer(address, Service::Store(*store_id), probe_timeout).await.ok().map(|()| *store_id)
     });
     join_all(probes).await.into_iter().flatten().collect()
 }

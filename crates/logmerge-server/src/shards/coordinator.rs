@@ -266,7 +266,7 @@ impl ShardCoordinator {
         let lease = self.settings().lease;
         let [mut tick_time, mut resume_time, mut change_time] = [self.get_time(); 3];
         let (mut rebalance_time, mut majority_time) = (change_time + lease / 2, change_time);
-        let mut small_gain_interval = lease / 2;
+        let (mut small_gain_interval, mut is_postponed) = (lease / 2, false);
         loop {
             let (now, map) = (self.get_time(), self.get_map());
             if now > std::mem::replace(&mut tick_time, now) + lease / 20 {
@@ -287,12 +287,24 @@ impl ShardCoordinator {
             let is_excluded = |id: &HostId| {
                 self.reports.lock().hosts.get(&id.server_id).is_some_and(|host| now < host.exclusion_end_time)
             };
-            if assigned_ids.difference(&chosen_ids).count() <= (assigned_ids.len() / 2).max(2)
+            // The reports of hosts that fail or return together differ by up to one interval.
+            let is_late = |id: &HostId| {
+                self.reports
+                    .lock()
+                    .hosts
+                    .get(&id.server_id)
+                    .is_some_and(|host| now > host.report_time + lease / 20)
+            };
+            let failing_count =
+                assigned_ids.iter().filter(|id| !chosen_ids.contains(id) || is_late(id)).count();
+            let tolerated_count = if is_postponed { 0 } else { (assigned_ids.len() / 2).max(2) };
+            if failing_count <= tolerated_count
+                || chosen_ids.is_superset(&assigned_ids)
                 || assigned_ids.iter().any(is_excluded)
             {
                 majority_time = now;
             }
-            let is_postponed = now > majority_time && now < majority_time + lease / 5;
+            is_postponed = now > majority_time && now < majority_time + lease / 5;
             if !is_postponed && (chosen_ids != assigned_ids || is_settled && now >= rebalance_time) {
                 rebalance_time = now + lease / 10;
                 let corrects_small_imbalance = now >= change_time + small_gain_interval;
