@@ -94,10 +94,7 @@ impl KernelAttributes {
         {
             Box::pin(check_chown_mode_change(caller, inode)).await?;
         }
-        // overlayfs has copied the data of a file whose attributes it had copied earlier.
-        if name == "trusted.overlay.metacopy" || name == "user.overlay.metacopy" {
-            self.overlay_copies.record_copy(inode);
-        }
+        self.overlay_copies.record_xattr_use(inode, name);
         caller.remove_xattr(inode, name).await
     }
 

@@ -1,5 +1,7 @@
 //! The files that overlayfs may have copied to an upper layer on this mount, until the kernel forgets them.
 
+use std::ffi::OsStr;
+
 use logmerge_fs::InodeNumber;
 use logmerge_runtime::HashSet;
 use parking_lot::Mutex;
@@ -23,6 +25,14 @@ impl OverlayCopies {
         table.has_overflowed |= table.inodes.len() >= MAX_COPY_COUNT;
         if !table.has_overflowed {
             table.inodes.insert(inode);
+        }
+    }
+
+    /// Call it when the xattr `name` of `inode` has been read or is removed. A descriptor of a file whose attributes alone were
+    /// copied has only the lower file open.
+    pub fn record_xattr_use(&self, inode: InodeNumber, name: &OsStr) {
+        if name == "trusted.overlay.metacopy" || name == "user.overlay.metacopy" {
+            self.record_copy(inode);
         }
     }
 

@@ -84,6 +84,8 @@ impl KernelNames {
     pub async fn open_directory(&self, caller: &FileSystem, inode: InodeNumber) -> Result<FileHandle> {
         let directory = match caller.open_directory(inode).await {
             Ok(directory) => directory,
+            // The lookups of the retry pin their inodes, so only a walk without a lookup can end at a deleted directory again.
+            Err(error) if !self.directories.retries.is_retrying(caller.caller().id) => return Err(error),
             Err(error) => {
                 return self
                     .retained_inodes

@@ -7,14 +7,14 @@ use logmerge_fs::{CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUs
 use logmerge_runtime::HashSet;
 
 use super::KernelNames;
-use super::removed_links::is_whiteout;
+use super::removed_links::{RemovedLink, is_whiteout};
 use crate::attributes::AttributeReply;
 use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
 use crate::directories::moved_directories::{CachedDirectory, Revalidation};
 use crate::file_cache::AttributeUse;
 use crate::linux::convert::GENERATION;
-use crate::linux::process::is_creating_name;
+use crate::linux::process::{KernelFunctions, is_creating_name};
 use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
 
 /// Must be dropped after the reply has been written.
@@ -40,18 +40,25 @@ impl KernelNames {
             }
             true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
             false if name == "." => (Box::pin(self.lookup_file_handle(caller, parent)).await?, None),
+            false if name == "/" => {
+                let (contents, is_unhashed) = Box::pin(self.lookup_anonymous_dentry(caller, parent)).await?;
+                return Ok(LookupReply { contents, generation: GENERATION, is_unhashed, _guard: None });
+            }
             false => {
                 let result = self.lookup_current_entry(caller, parent, name).await;
+                if let Ok((reply, _)) = &result {
+                    self.record_link_name((parent, name), Some(reply.attributes.inode));
+                }
                 // overlayfs revalidates no whiteout.
                 let is_absent = result.as_ref().ok().is_none_or(|(reply, _)| is_whiteout(&reply.attributes));
                 if is_absent
-                    && let Some(inode) = self.removed_links.get_inode(parent, name)
-                    && let Some(reply) = Box::pin(self.confirm_removed_link(caller, inode)).await
+                    && let Some(RemovedLink { inode, is_unhashed }) =
+                        self.removed_links.get_link(parent, name)
+                    && let Some(contents) = Box::pin(self.confirm_removed_link(caller, inode)).await
                 {
-                    (reply, None)
-                } else {
-                    result.map_err(|error| self.convert_restart_error(caller.caller().id, error))?
+                    return Ok(LookupReply { contents, generation: GENERATION, is_unhashed, _guard: None });
                 }
+                result.map_err(|error| self.convert_restart_error(caller.caller().id, error))?
             }
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
@@ -65,6 +72,12 @@ impl KernelNames {
         let attributes = caller.get_attributes(inode).await?;
         if attributes.file_type == FileType::Directory {
             return self.lookup_directory_handle(caller, inode).await;
+        }
+        // overlayfs would keep the disconnected dentry as the origin of a copy, and from Linux 6.16 its revalidation fails without a
+        // request. It accepts a stale origin. Only root can read the stack.
+        let stack = KernelFunctions::read_lookup_stack(caller.caller().id).await;
+        if stack.map_or(self.attributes.has_upper_layer(), |stack| stack.contains_any(&[" ovl_lookup"])) {
+            return Err(Error::from_errno(libc::ENOENT));
         }
         self.retained_inodes.retain_if_fifo(caller, &attributes).await;
         self.attributes.read_attributes(caller, inode, AttributeUse::Lookup).await

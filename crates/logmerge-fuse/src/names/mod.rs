@@ -1,5 +1,6 @@
 //! The requests that look up, list, create, open or remove names.
 
+mod anonymous_dentries;
 mod creation;
 mod deleted_targets;
 mod listings;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 
 use logmerge_fs::{CheckedItem, FileSystem, InodeNumber, Result};
 
+use self::anonymous_dentries::UnnamedFiles;
 pub use self::deleted_targets::find_unrepeated_call;
 use self::listings::ListingPolicy;
 pub use self::lookups::LookupReply;
@@ -46,6 +48,7 @@ pub struct KernelNames {
     resolved_names: ResolvedNames,
     retained_inodes: RetainedInodes,
     ttl_updates: TtlUpdates,
+    unnamed_files: UnnamedFiles,
     pub pending_creations: PendingCreations,
     pub thread_replies: ThreadReplies,
 }
@@ -71,6 +74,7 @@ impl KernelNames {
             resolved_names,
             retained_inodes,
             ttl_updates: TtlUpdates::default(),
+            unnamed_files: UnnamedFiles::default(),
             pending_creations,
             thread_replies,
         }

@@ -122,6 +122,15 @@ impl KernelNames {
         abort_guard.directories = [None; 2];
         let replaced = result?;
         self.directories.yield_to_dentry_moves(caller.caller().id, [*parent, *new_parent]);
+        self.record_link_name((*new_parent, new_name), None);
+        if mode == RenameMode::Exchange {
+            self.record_link_name((*parent, name), None);
+        }
+        for (moved, name) in [(source, new_name), (exchanged, name)] {
+            if let ResolvedName::File(inode) = moved {
+                self.unnamed_files.record_name(inode, name);
+            }
+        }
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
         self.directories
@@ -164,6 +173,8 @@ impl KernelNames {
     ) -> Result<AssignmentReply> {
         let link = async {
             let attributes = caller.link(inode, parent, name).await?;
+            self.record_link_name((parent, name), Some(inode));
+            self.unnamed_files.record_name(inode, name);
             self.retained_inodes.retain_if_fifo(caller, &attributes).await;
             Ok(attributes)
         };

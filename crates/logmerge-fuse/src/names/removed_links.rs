@@ -17,10 +17,17 @@ use crate::sharded::{RecentMap, Sharded};
 
 const SHARD_LINK_COUNT: usize = 3584;
 
+#[derive(Clone, Copy)]
+pub struct RemovedLink {
+    pub inode: InodeNumber,
+    /// overlayfs has removed the name, and `inode` has had no hashed dentry under it since. A reply may then set an unlimited TTL.
+    pub is_unhashed: bool,
+}
+
 #[derive(Default)]
 pub struct RemovedLinks {
     /// By the hash of the parent and the name.
-    inodes: Sharded<RecentMap<u64, InodeNumber, SHARD_LINK_COUNT>>,
+    inodes: Sharded<RecentMap<u64, RemovedLink, SHARD_LINK_COUNT>>,
     hasher: std::hash::RandomState,
 }
 
@@ -29,12 +36,12 @@ pub fn is_whiteout(attributes: &Attributes) -> bool {
 }
 
 impl RemovedLinks {
-    fn record_removal(&self, parent: InodeNumber, name: &OsStr, inode: InodeNumber) {
+    fn record_removal(&self, parent: InodeNumber, name: &OsStr, link: RemovedLink) {
         let key = self.hasher.hash_one((parent, name));
-        *self.inodes.lock_shard(key).get_or_insert_with(key, || inode) = inode;
+        *self.inodes.lock_shard(key).get_or_insert_with(key, || link) = link;
     }
 
-    pub fn get_inode(&self, parent: InodeNumber, name: &OsStr) -> Option<InodeNumber> {
+    pub fn get_link(&self, parent: InodeNumber, name: &OsStr) -> Option<RemovedLink> {
         let key = self.hasher.hash_one((parent, name));
         self.inodes.lock_shard(key).get(&key).copied()
     }
@@ -55,14 +62,26 @@ impl KernelNames {
         {
             return;
         }
-        self.removed_links.record_removal(parent, name, attributes.inode);
+        let link = RemovedLink { inode: attributes.inode, is_unhashed: false };
+        self.removed_links.record_removal(parent, name, link);
         if self.attributes.has_upper_layer()
             && matches!(resolved, ResolvedName::File(inode) if inode == attributes.inode)
             && Box::pin(KernelFunctions::wait_for_request_stack(caller.caller().id))
                 .await
                 .is_some_and(|stack| stack.contains_any(&[" ovl_"]))
         {
+            self.removed_links.record_removal(parent, name, RemovedLink { is_unhashed: true, ..link });
             Box::pin(self.start_ttl_update(caller, (parent, name), attributes)).await;
+        }
+    }
+
+    /// Call it before a reply that gives `name` a hashed dentry of `inode`, which is `None` if it is unknown.
+    pub(super) fn record_link_name(&self, (parent, name): (InodeNumber, &OsStr), inode: Option<InodeNumber>) {
+        if self.attributes.has_upper_layer()
+            && let Some(link) = self.removed_links.get_link(parent, name)
+            && inode.is_none_or(|inode| inode == link.inode)
+        {
+            self.removed_links.record_removal(parent, name, RemovedLink { is_unhashed: false, ..link });
         }
     }
 

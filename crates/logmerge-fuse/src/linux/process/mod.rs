@@ -3,6 +3,7 @@
 //! Kernel function names, from `wchan` and `stack`, are hints: a name that is present is evidence, and a missing one is none.
 
 mod credentials;
+mod path_argument;
 mod progress;
 mod submission_queue;
 mod system_call;
@@ -17,6 +18,7 @@ use procfs::process::{Process, Stat, Status};
 use rustix::thread::CapabilitySet;
 
 pub use self::credentials::{has_own_user_ids, read_credentials};
+pub use self::path_argument::read_target_name;
 pub use self::progress::{
     ProgressProbe, Sleep, identify_sleep, is_suspended, list_all_threads, list_descendant_threads,
     wait_for_runnable_threads,

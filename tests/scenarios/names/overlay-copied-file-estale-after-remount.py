@@ -1,0 +1,55 @@
+"""Once an overlay is mounted again with a cold cache, each file that it had copied up works for one call and then fails with ESTALE.
+
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--same-node] [--hide-stacks] [--local-upper] [--local-lower] [--options=OVERLAY_OPTIONS]
+The second overlay mount is on another node, or with --same-node on the first after a remount of logmerge.
+--control looks the lower file up first, so that the kernel has a connected dentry of it.
+With --hide-stacks the mounts cannot read their callers' kernel stacks, like those of users other than root.
+"""
+
+import os
+import sys
+from pathlib import Path
+
+from fixture.files import write_file
+from fixture.isolation import run_scenario
+from fixture.local_cluster import LocalCluster
+from fixture.processes import run_command, run_shell
+
+EXTRA_OPTIONS = "".join(f",{word[10:]}" for word in sys.argv if word.startswith("--options="))
+
+
+def run_test(binary: str, directory: Path, is_control: bool) -> bool:
+    prefix = ["setpriv", "--bounding-set=-sys_ptrace"] if "--hide-stacks" in sys.argv else []
+    cluster = LocalCluster(
+        binary, directory, "--workers=1", "--store-capacity=1GiB", mount_count=2, prefix=prefix
+    )
+    root, merged = cluster.mounts[0], directory / "merged"
+
+    def get_layer(name: str) -> Path:
+        option = "--local-lower" if name == "lower" else "--local-upper"
+        return (directory if option in sys.argv else root) / name
+
+    def mount_overlay() -> None:
+        options = ",".join(f"{name}dir={get_layer(name)}" for name in ("lower", "upper", "work"))
+        run_command("mount", "--mkdir", "-t", "overlay", "-o", options + EXTRA_OPTIONS, "overlay", merged)
+
+    for name in ("lower", "upper", "work"):
+        get_layer(name).mkdir()
+    write_file(get_layer("lower") / "config", b"old\n")
+    mount_overlay()
+    run_shell(f"echo new >> {merged}/config")
+    run_command("umount", merged)
+    if "--same-node" in sys.argv:
+        run_command(binary, "cluster", "down", cluster.directory)
+        cluster.start_nodes()
+    else:
+        root = cluster.mounts[1]
+    if is_control:
+        os.stat(get_layer("lower") / "config")
+    mount_overlay()
+    results = [run_shell(f"cd {merged} && {command} config") for command in ("cat", "cat", "ls", "rm")]
+    print("expected: every command succeeds\nactual:", *results, sep="\n  ")
+    return any(exit_status for exit_status, _ in results)
+
+
+run_scenario(run_test, timeout=60, uses_tmpfs=True)
