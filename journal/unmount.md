@@ -38,3 +38,18 @@ DESTROY comes only with the last mount of a superblock. `cleanup_mnt` in `fs/nam
 
 Accounting belongs to a PID namespace, and ends with its first process. So an idle process in a new namespace turns it on, and the host's accounting is unaffected.
 The mount is attached only afterward. No program can then meet it busy or without the hook, and the hook's requests need no cluster.
+
+## `syncfs` before Linux 6.18
+
+`sync_filesystem` ends with `sync_blockdev`, and `sync(2)` with `sync_bdevs`. Both write the device's dirty pages, and wait for them. So on those kernels the mount process serves the loop device's backing file,
+and keeps one page dirty. It handles the write of that page by dirtying a second one, committing, and then replying.
+
+| Choice | Reason |
+|---|---|
+| A second FUSE connection | The device is needed before the mount, and a backing file on that mount would keep it alive |
+| Two pages, 1 GiB apart | Writeback can hold a page's lock while it waits for that page's earlier write |
+| The device stays open | `sync_bdevs` holds the mutex that `open` needs |
+| A thread without other descriptors has it | The last close writes the page, and must not keep `/dev/fuse` open in a killed process |
+| The write reports no lost change | It can come from a flusher thread |
+
+`setarch --uname-2.6` selects this device on any kernel.

@@ -64,11 +64,10 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     };
     let root = subdirectory.as_ref().map_or(InodeNumber::ROOT, Directory::inode);
     let state = Arc::new(MountState::new(file_system.clone(), root, mount_point.clone(), options.clone())?);
-    let (adapter, path, session_options) =
-        (Adapter::new(state.clone()), mount_point.clone(), options.clone());
+    let (session_state, path) = (state.clone(), mount_point.clone());
     let start_session = move || {
-        let session = start_session(adapter, &path, &session_options)
-            .map_err(|error| describe_mount_error(error, &path))?;
+        let session =
+            start_session(&session_state, &path).map_err(|error| describe_mount_error(error, &path))?;
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
     let ((session, detached_mount), handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
@@ -141,20 +140,22 @@ fn attach_block_mount(state: &MountState, detached_mount: OwnedFd, mount_point: 
             "install unmount hook failed, so each change waits for its commit (it needs CAP_SYS_PACCT and CONFIG_BSD_PROCESS_ACCT)"
         );
     }
+    state.device_commits.start();
     attach_mount(detached_mount, mount_point).map_err(|error| describe_mount_error(error, mount_point))
 }
 
 /// Blocks until the handshake has finished. A `fuseblk` mount is not attached yet, and is returned too.
 fn start_session(
-    adapter: Adapter,
+    state: &Arc<MountState>,
     mount_point: &Path,
-    options: &MountOptions,
 ) -> io::Result<(Session<Adapter>, Option<ManuallyDrop<OwnedFd>>)> {
+    let (adapter, options) = (Adapter::new(state.clone()), &state.options);
     let mut config = Config::default();
     config.n_threads = Some(options.get_thread_count()?);
     config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
     if options.uses_loop_device()? {
-        let (device, detached_mount) = mount_on_loop_device(options.read_only)?;
+        let (device, detached_mount) =
+            mount_on_loop_device(options.read_only, |directory| state.attach_committing_device(directory))?;
         return Ok((Session::from_fd(adapter, device, config.acl, config)?, Some(detached_mount)));
     }
     config.mount_options = vec![
@@ -194,7 +195,10 @@ impl Mount {
         let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
         state.is_closing.store(true, Ordering::SeqCst);
         let invalidation_result = state.commits.invalidate_open_files(deadline.clone()).await;
-        match (state.commits.close_client(deadline).await, state.commits.describe_losses()) {
+        let close_result = state.commits.close_client(deadline).await;
+        let device_commits = state.device_commits.clone();
+        let _ = timeout(lease, tokio::task::spawn_blocking(move || device_commits.stop())).await;
+        match (close_result, state.commits.describe_losses()) {
             (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),
             (Err(error), Some(losses)) => return Err(io::Error::other(format!("{losses}; {error}"))),
             (close_result, None) => close_result?,

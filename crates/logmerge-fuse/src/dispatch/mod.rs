@@ -4,6 +4,7 @@
 //! wake-up of another thread. Otherwise that thread sends the lock or block request, and the answer resumes the FUSE
 //! request as a task. So a FUSE thread never blocks.
 
+mod device_writes;
 mod future_slots;
 mod kernel;
 mod lost_locks;
@@ -163,10 +164,12 @@ impl Adapter {
         from_node_id(node_id, self.state.own_mount.root())
     }
 
-    /// Whether an unmount may send no request, or a rotation may cut the mount off, so that every change must be committed.
+    /// Whether an unmount or `syncfs` may send no request, or a rotation may cut the mount off, so that every change must be committed.
     fn must_commit_changes(&self) -> bool {
+        let misses_calls = !self.state.unmount_hook.is_active()
+            || self.commit_policy == CommitPolicy::OnDeviceWrite && !self.state.device_commits.is_active();
         self.commit_policy == CommitPolicy::EveryChange
-            || !self.state.unmount_hook.is_active() && !self.state.options.read_only
+            || misses_calls && !self.state.options.read_only
             || self.state.bind_mounts.has_bind_mount(&self.state.own_mount)
             || self.state.file_system.is_rotation_pending()
     }

@@ -92,6 +92,7 @@ impl Filesystem for Adapter {
     }
 
     fn destroy(&self) {
+        self.state.device_commits.session_end.cancel();
         // `fuser` also calls this when a session is dropped, which may be on a thread of the runtime.
         let _runtime_guard = self.runtime.enter();
         futures::executor::block_on(self.state.commits.commit_before_unmount());
@@ -318,14 +319,13 @@ impl Filesystem for Adapter {
         if inode == HOOK_NODE_ID {
             return self.state.unmount_hook.open_file(reply);
         }
-        let (inode, policy) = (self.to_inode(inode), self.commit_policy);
+        let inode = self.to_inode(inode);
         let is_mutation = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
         let kind = if is_mutation { Opening } else { Ordinary };
         self.respond(kind, request, reply, send_opened, |context| async move {
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 context.write_back_own_files(&context.caller).await;
             }
-            context.commit_for_sync_command(policy, flags).await;
             context.names.open_file(&context.caller, inode, flags).await
         });
     }
@@ -552,10 +552,9 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn opendir(&self, request: &Request, inode: INodeNo, flags: OpenFlags, reply: ReplyOpen) {
-        let (inode, policy) = (self.to_inode(inode), self.commit_policy);
+    fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
+        let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
-            context.commit_for_sync_command(policy, flags).await;
             context.caller.check_refused_rename(inode)?;
             Ok((context.names.open_directory(&context.caller, inode).await?, FopenFlags::empty()))
         });

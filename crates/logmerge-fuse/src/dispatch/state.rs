@@ -18,6 +18,7 @@ use crate::own_mount::OwnMount;
 use crate::own_mount::unmount_hook::UnmountHook;
 use crate::session::bind_mounts::BindMounts;
 use crate::session::commits::MountCommits;
+use crate::session::device_commits::DeviceCommits;
 use crate::threads::RequestThreads;
 use crate::watchdog::Watchdog;
 
@@ -34,6 +35,7 @@ pub struct MountState {
     pub names: KernelNames,
     pub commits: MountCommits,
     pub bind_mounts: BindMounts,
+    pub device_commits: Arc<DeviceCommits>,
     pub unmount_hook: UnmountHook,
     pub process_ids: ProcessIds,
     /// Whether the kernel counts a page as written back only once its WRITE has been answered.
@@ -81,6 +83,7 @@ impl MountState {
             ),
             commits: MountCommits::new(file_system.clone(), files.clone()),
             bind_mounts: BindMounts::new()?,
+            device_commits: Arc::default(),
             unmount_hook: UnmountHook::default(),
             process_ids: ProcessIds::default(),
             waits_for_writebacks: AtomicBool::new(false),

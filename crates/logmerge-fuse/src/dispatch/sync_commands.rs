@@ -1,33 +1,20 @@
-//! Commits for `sync -f` on a `fuseblk` mount before Linux 6.18, whose `syncfs` sends no request, and for `umount` of a bind
-//! mount or a namespace's copy, which has no [hook](crate::own_mount::unmount_hook).
+//! Commits for an unmount that leaves other mounts of the file system, and the timeouts of the `umount` program.
 //!
-//! Each program sends another request first, whose reply can wait for the commit. A commit for a program that only has its name does no harm.
+//! A bind mount or a namespace's copy has no [hook](crate::own_mount::unmount_hook), but the program sends a STATFS first, whose
+//! reply can wait for the commit. A commit for a program that only has its name does no harm.
 
 use std::time::Duration;
 
-use fuser::OpenFlags;
 use logmerge_fs::{Error, InodeNumber, Result, Usage};
 use tokio::time::{sleep, timeout};
 
 use super::Context;
 use crate::file_cache::run_until_aborted;
 use crate::linux::process::{KernelFunctions, is_running_program};
-use crate::session::request_commits::CommitPolicy;
 
 const UMOUNT_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Context {
-    /// Called for an OPEN or OPENDIR. `sync` opens its arguments with `O_NONBLOCK`, and unlike `opendir` without `O_DIRECTORY`.
-    pub(super) async fn commit_for_sync_command(&self, policy: CommitPolicy, flags: OpenFlags) {
-        if policy == CommitPolicy::OnSyncCommand
-            && flags.0 & (libc::O_NONBLOCK | libc::O_DIRECTORY) == libc::O_NONBLOCK
-            && is_running_program(self.thread_id(), "sync")
-        {
-            self.write_back_all_files().await;
-            Box::pin(self.commits.commit_without_report()).await;
-        }
-    }
-
     /// An unmount must not wait through an outage unless it ends the last mount, which also sends DESTROY.
     pub(super) async fn commit_for_unmount(&self) {
         let state = self.state.clone();

@@ -1,6 +1,6 @@
 //! Mounts with the type `fuseblk`, for which `umount` waits for the reply to DESTROY, and `syncfs` sends SYNCFS.
 //!
-//! That type needs a block device, which it never accesses. Each mount gets an empty loop device that the kernel detaches
+//! That type needs a block device, which it only syncs. Each mount gets a loop device that the kernel detaches
 //! after the unmount, or when this process exits before it has mounted. See `journal/unmount.md`.
 
 use std::fs::File;
@@ -33,9 +33,16 @@ pub fn may_mount_block_devices() -> io::Result<bool> {
 /// Creates a mount for all users. Returns the FUSE device, and the mount for [`attach_mount`].
 ///
 /// Closing the latter would wait for the reply to DESTROY, so until a session is running only the exit of the process may close it.
-pub fn mount_on_loop_device(is_read_only: bool) -> io::Result<(OwnedFd, ManuallyDrop<OwnedFd>)> {
+/// `attach_device` returns whether it has created the node of a device in that directory. Otherwise the mount gets an empty device.
+pub fn mount_on_loop_device(
+    is_read_only: bool,
+    attach_device: impl FnOnce(&OwnedFd) -> bool,
+) -> io::Result<(OwnedFd, ManuallyDrop<OwnedFd>)> {
     let node_directory = create_detached_mount("tmpfs")?;
-    let _loop_device = attach_loop_device(&node_directory).map_err(|error| {
+    let attach_empty_device = || {
+        attach_loop_device(&node_directory, &rustix::fs::memfd_create(FILE_SYSTEM_NAME, MemfdFlags::CLOEXEC)?)
+    };
+    let _loop_device = (!attach_device(&node_directory)).then(attach_empty_device).transpose().map_err(|error| {
         let message = format!(
             "attach loop device failed: {error} (a mount by root needs /dev/loop-control, or --no-loop-device)"
         );
@@ -79,9 +86,8 @@ pub fn attach_mount(detached_mount: OwnedFd, mount_point: &Path) -> io::Result<(
 }
 
 /// Returns an open loop device, whose node is `FILE_SYSTEM_NAME` in `node_directory`.
-fn attach_loop_device(node_directory: &OwnedFd) -> io::Result<OwnedFd> {
+pub(super) fn attach_loop_device(node_directory: &OwnedFd, backing_file: &OwnedFd) -> io::Result<OwnedFd> {
     let control_device = File::open("/dev/loop-control")?;
-    let backing_file = rustix::fs::memfd_create(FILE_SYSTEM_NAME, MemfdFlags::CLOEXEC)?;
     // SAFETY: zeros are a valid `loop_config`.
     let mut config: loop_config = unsafe { std::mem::zeroed() };
     (config.fd, config.info.lo_flags) = (backing_file.as_raw_fd() as u32, LO_FLAGS_AUTOCLEAR as u32);

@@ -45,7 +45,7 @@ impl MountCommits {
         Some(format!("a failed writeback or a fence discarded changes of this mount ({inodes})"))
     }
 
-    fn describe_uncommitted_inodes(&self) -> Option<String> {
+    pub fn describe_uncommitted_inodes(&self) -> Option<String> {
         // A deferred write becomes a change before it leaves its queue.
         let mut inodes = BTreeSet::from_iter(self.files.writebacks.list_deferred_inodes());
         inodes.extend(self.file_system.list_uncommitted_inodes());

@@ -1,7 +1,9 @@
 //! The FUSE connection: its start, its features and its commits.
 
+mod backing_file;
 pub mod bind_mounts;
 pub mod block_mount;
 pub mod commits;
+pub mod device_commits;
 pub mod negotiate;
 pub mod request_commits;

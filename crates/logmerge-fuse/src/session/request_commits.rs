@@ -14,8 +14,8 @@ use crate::options::MountOptions;
 pub enum CommitPolicy {
     /// The kernel forwards both, and their requests commit.
     OnRequest,
-    /// The kernel forwards only `umount`. The mount also commits for the `sync` command.
-    OnSyncCommand,
+    /// The kernel forwards only `umount`. The loop device commits for `syncfs`: see [`super::device_commits`].
+    OnDeviceWrite,
     /// The kernel forwards neither, so each change commits before its reply.
     EveryChange,
 }
@@ -25,7 +25,7 @@ impl CommitPolicy {
         // Linux 6.18 has this version.
         Ok(match (options.uses_loop_device()?, kernel_version >= Version(7, 45)) {
             (true, true) => Self::OnRequest,
-            (true, false) => Self::OnSyncCommand,
+            (true, false) => Self::OnDeviceWrite,
             (false, _) => Self::EveryChange,
         })
     }

@@ -47,10 +47,19 @@ fn plain_umount_returns_after_the_commit() {
 
 #[test]
 fn syncfs_returns_after_the_commit() {
-    if crate::isolation::is_skipped_before_linux([6, 18]) {
-        return;
-    }
     run_as_root(|| assert_command_commits("sync --file-system extra"));
+}
+
+/// Before Linux 6.18 each call writes back a page of the loop device, and must leave one for the next.
+#[test]
+fn repeated_syncfs_system_call_returns_after_the_commit() {
+    const SYNCFS: &str =
+        "python3 -c 'import ctypes, os; exit(ctypes.CDLL(None).syncfs(os.open(\"extra\", 0)))'";
+    run_as_root(|| {
+        assert_command_commits(&format!(
+            "for name in {{1..3}}; do rm extra/$name; {SYNCFS}; echo text > extra/$name; {SYNCFS}; done"
+        ))
+    });
 }
 
 #[test]
@@ -62,7 +71,8 @@ fn loop_device_is_detached_after_an_unmount_a_termination_and_a_crash() {
                 [[ $(findmnt --noheadings --output SOURCE,FSTYPE extra) == "logmerge fuseblk.logmerge" ]]
                 # Reads fail after the detachment, also if another process attaches the device again.
                 exec 3< /sys/dev/block/$(mountpoint --fs-devno extra)/loop/backing_file
-                grep -q memfd:logmerge /dev/fd/3
+                # Before Linux 6.18 the backing file is the root of a detached mount.
+                grep -qE "memfd:logmerge|^/$" /dev/fd/3
                 eval "$command"
                 while cat /dev/fd/3 &> /dev/null; do sleep 0.05; done
             done"#,
