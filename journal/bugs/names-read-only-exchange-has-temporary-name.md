@@ -1,8 +1,12 @@
-# On a read-only mount, `getcwd` returns a temporary name during a remote exchange
+# On a read-only mount, `getcwd` returned a temporary name during a remote exchange
 
-Open. It is what remains of [`names/exchanged-mount-point-has-temporary-name`](names-exchanged-mount-point-has-temporary-name.md). A model showed it with `names/read-only-exchange-has-temporary-name`, in a quarter of the calls.
+It remained of [`names/exchanged-mount-point-has-temporary-name`](names-exchanged-mount-point-has-temporary-name.md). A model showed it with `names/read-only-exchange-has-temporary-name`, in a quarter of the calls. That script is its test.
 
-Only `vfs_rename` calls `d_exchange` for FUSE, and `mnt_want_write` refuses it on a read-only superblock in every namespace. `may_delete` refuses it if the mount's user may not write the parents. A lookup moves a dentry only to a free name.
-So one dentry is moved aside, to a 256-byte name that can name no other file. The alternative is to detach its mounts.
+**Cause.** Only `vfs_rename` calls `d_exchange` for FUSE, and `mnt_want_write` refuses it on a read-only superblock. So one dentry was moved aside, to a 256-byte name that can name no other file.
 
-**Not tried.** A writable superblock under a read-only mount, of which root could make a writable clone.
+**Fix.** After that refusal, the thread remounts a copy of the mount as writable in a namespace of its own, repeats the exchange, and makes the superblock read-only again.
+Every other mount keeps its own read-only flag meanwhile, and the mount process refuses changes in any case.
+
+**Cost.** Each such exchange drops the mount's unused dentries. During it, a change that also lacks permission can fail with `EACCES` instead of `EROFS`.
+
+A mount by a user other than root can neither remount nor unshare. It still uses the temporary name if it is read-only, or if `may_delete` refuses that user.

@@ -6,13 +6,19 @@ With --control the directories are not mount points.
 
 import collections
 import os
+import subprocess
 import sys
 import time
 
 from fixture.files import rename_with_flags, try_call
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_cluster, start_mount
-from fixture.processes import run_command, start_child
+from fixture.processes import require, run_command, start_child, wait_until
+
+
+def is_read_only(mount_point):
+    command = ["findmnt", "--noheadings", "--output", "VFS-OPTIONS,FS-OPTIONS", "--mountpoint", mount_point]
+    return [options[:3] for options in subprocess.check_output(command, text=True).split()] == ["ro,", "ro,"]
 
 
 def run_test(binary, directory, is_control):
@@ -37,6 +43,8 @@ def run_test(binary, directory, is_control):
     while time.monotonic() < deadline:
         rename_with_flags(f"{remote}/first", f"{remote}/second", 2)
     counts = get_counts()
+    if "--read-only" in sys.argv:
+        require(wait_until(lambda: is_read_only(local), 30), "the mount or its superblock stays writable")
     print(f"expected: first, second or the documented ENOENT\nactual:   {dict(counts)}")
     return bool(set(counts) - {"first", "second", "ENOENT"})
 

@@ -5,6 +5,8 @@
 //! before the exchange. The kernel checks the parent's permissions before it finds a dentry, and those requests wait meanwhile.
 
 use std::io;
+use std::os::fd::AsRawFd;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
@@ -13,7 +15,10 @@ use logmerge_fs::{Error, InodeNumber, Result};
 use logmerge_runtime::HashSet;
 use rustix::fs::{Mode, OFlags, RenameFlags, renameat_with};
 use rustix::io::Errno;
-use rustix::mount::{MountPropagationFlags, UnmountFlags, mount_change, unmount};
+use rustix::mount::{
+    FsPickFlags, MountFlags, MountPropagationFlags, UnmountFlags, fsconfig_reconfigure, fsconfig_set_flag,
+    fspick, mount_change, mount_remount, unmount,
+};
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::KernelDirectories;
@@ -21,13 +26,46 @@ use super::dentry_paths::RootPath;
 use super::move_retries::wait_until;
 use super::moved_directories::{Dentry, Location};
 use crate::linux::process::list_descendant_threads;
+use crate::own_mount::OwnMount;
 
-#[derive(Default)]
 pub struct DentryExchange {
+    /// Whether this process refuses every change, even if the kernel does not.
+    is_read_only: bool,
     /// Locked until the system call has returned.
     call_lock: tokio::sync::Mutex<()>,
     /// The inodes whose permission checks wait, or 0.
     blocked_parents: [AtomicU64; 2],
+}
+
+impl DentryExchange {
+    pub fn new(is_read_only: bool) -> Self {
+        Self { is_read_only, call_lock: Default::default(), blocked_parents: Default::default() }
+    }
+}
+
+/// Runs `call` in a mount namespace of its own, in which the mount is writable. Needs `CAP_SYS_ADMIN`.
+/// The superblock is writable meanwhile, but each other mount has a read-only flag of its own.
+fn call_with_writable_mount(
+    own_mount: &OwnMount,
+    root_path: &RootPath,
+    call: impl FnOnce() -> io::Result<()>,
+) -> io::Result<()> {
+    // SAFETY: no descriptor is unshared.
+    unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
+    let root = rustix::fs::open(root_path.resolve_path(Path::new("."))?, OFlags::PATH, Mode::empty())?;
+    if own_mount.identify_own_inode(&root, "") != Some(own_mount.root()) {
+        return Err(io::Error::other("the mount has moved"));
+    }
+    let restoration = fspick(&root, "", FsPickFlags::FSPICK_EMPTY_PATH)?;
+    fsconfig_set_flag(&restoration, "ro")?;
+    // This fails for a mount of another namespace.
+    let flags = MountFlags::NODEV | MountFlags::NOSUID | MountFlags::NOATIME;
+    mount_remount(format!("/proc/thread-self/fd/{}", root.as_raw_fd()), flags, "")?;
+    let result = call();
+    if let Err(error) = fsconfig_reconfigure(restoration) {
+        tracing::info!(%error, "making the superblock read-only failed");
+    }
+    result
 }
 
 /// Gives the calling thread a mount namespace of its own, without the mounts below its root. Needs `CAP_SYS_ADMIN`.
@@ -49,7 +87,7 @@ impl KernelDirectories {
         }
     }
 
-    /// Fails unless each directory now has the other's name. The kernel refuses on a read-only mount, and without write permission.
+    /// Fails unless each directory now has the other's name. The kernel refuses without write permission, and on a read-only mount without `CAP_SYS_ADMIN`.
     pub(super) async fn try_exchange_dentries(
         self: &Arc<Self>,
         dentries: [Dentry; 2],
@@ -77,6 +115,7 @@ impl KernelDirectories {
 
     async fn call_exchange(&self, [source, target]: [Location; 2]) -> io::Result<()> {
         let (root_path, locations) = (RootPath::find(&self.own_mount).await?, self.locations.clone());
+        let is_read_only = self.dentry_exchange.is_read_only;
         let thread = self.own_mount.clone().run_own_thread(move |own_mount, _| {
             let open_parent = |parent| {
                 let path =
@@ -91,14 +130,23 @@ impl KernelDirectories {
                     }
                 }
             };
-            let (source_parent, target_parent) = (open_parent(source.0)?, open_parent(target.0)?);
-            let exchange =
-                || renameat_with(&source_parent, &source.1, &target_parent, &target.1, RenameFlags::EXCHANGE);
-            Ok(locations.run_as_move(|_| match exchange() {
-                // One of the two is a mount point in this thread's namespace.
-                Err(Errno::BUSY) => enter_empty_namespace().and_then(|()| exchange()),
+            let open_and_exchange = || -> io::Result<()> {
+                let (source_parent, target_parent) = (open_parent(source.0)?, open_parent(target.0)?);
+                let exchange = || {
+                    renameat_with(&source_parent, &source.1, &target_parent, &target.1, RenameFlags::EXCHANGE)
+                };
+                Ok(locations.run_as_move(|_| match exchange() {
+                    // One of the two is a mount point in this thread's namespace.
+                    Err(Errno::BUSY) => enter_empty_namespace().and_then(|()| exchange()),
+                    result => result,
+                })?)
+            };
+            match open_and_exchange() {
+                Err(error) if is_read_only && error.kind() == io::ErrorKind::ReadOnlyFilesystem => {
+                    call_with_writable_mount(own_mount, &root_path, open_and_exchange)
+                }
                 result => result,
-            })?)
+            }
         });
         thread.await
     }

@@ -63,6 +63,7 @@ impl KernelDirectories {
         own_mount: Arc<OwnMount>,
         threads: Arc<RequestThreads>,
         locations: DirectoryLocations,
+        is_read_only: bool,
     ) -> Self {
         Self {
             lookup_barrier: LookupBarrier::default(),
@@ -71,7 +72,7 @@ impl KernelDirectories {
             streams: HandleTable::new(),
             move_retries: MoveRetries::default(),
             requested_moves: RequestedMoves::default(),
-            dentry_exchange: DentryExchange::default(),
+            dentry_exchange: DentryExchange::new(is_read_only),
             displacement_lock: Default::default(),
             has_found_submounts: AtomicBool::default(),
             last_scan_time: Mutex::default(),

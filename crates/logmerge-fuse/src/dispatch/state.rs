@@ -69,6 +69,7 @@ impl MountState {
             own_mount.clone(),
             threads.clone(),
             locations,
+            options.read_only,
         ));
         let needs_flush = !options.local_posix_locks || options.legacy_kernel;
         Ok(Self {
