@@ -53,13 +53,11 @@ fn syncfs_returns_after_the_commit() {
 /// Before Linux 6.18 each call writes back a page of the loop device, and must leave one for the next.
 #[test]
 fn repeated_syncfs_system_call_returns_after_the_commit() {
-    const SYNCFS: &str =
-        "python3 -c 'import ctypes, os; exit(ctypes.CDLL(None).syncfs(os.open(\"extra\", 0)))'";
-    run_as_root(|| {
-        assert_command_commits(&format!(
-            "for name in {{1..3}}; do rm extra/$name; {SYNCFS}; echo text > extra/$name; {SYNCFS}; done"
-        ))
-    });
+    const COMMAND: &str = r#"python3 -c 'import ctypes, os, pathlib
+for text in ["first", "second", "text\n"]:
+    pathlib.Path("extra/1").write_text(text)
+    assert ctypes.CDLL(None).syncfs(os.open("extra", os.O_RDONLY)) == 0'"#;
+    run_as_root(|| assert_command_commits(COMMAND));
 }
 
 #[test]
