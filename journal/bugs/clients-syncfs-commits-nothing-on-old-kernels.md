@@ -10,5 +10,5 @@ If the device cannot be set up, each change commits before its reply.
 
 **Failed attempt.** [Committing every change](../synchronous-commits.md) worked, but missed the required rate of files.
 
-**Cost,** only on those kernels. Each mount has a second FUSE connection and four more threads. No signal ends the wait of `sync` or `syncfs` in an outage, and `umount -f` waits for a stopped mount process.
-Killing that process ends both waits. The kernel logs an I/O error of the loop device after a mount process is killed. These calls still report no change that a fence has lost.
+**Cost,** only on those kernels. Each mount has a second FUSE connection and four more threads. No signal ends the wait of `sync` or `syncfs` in an outage, short of killing the mount process.
+`umount -f` of a stopped mount takes up to 1 s, until its watchdog aborts the second connection, and waits if that is stopped too. The kernel logs an I/O error of the loop device after a mount process is killed. These calls still report no change that a fence has lost.

@@ -86,7 +86,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     })?;
     state
         .watchdog
-        .start_process(session.as_fd(), &root_path)
+        .start_process(session.as_fd(), &root_path, state.device_commits.backing_device.get().copied())
         .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
     if !options.legacy_kernel {
         state.directories.pruner.enable_pruning(session.notifier());

@@ -96,6 +96,7 @@ impl Filesystem for Adapter {
         // `fuser` also calls this when a session is dropped, which may be on a thread of the runtime.
         let _runtime_guard = self.runtime.enter();
         futures::executor::block_on(self.state.commits.commit_before_unmount());
+        self.state.device_commits.stop();
     }
 
     fn interrupt(&self, _: &Request, request_id: RequestId) -> Result<(), Errno> {

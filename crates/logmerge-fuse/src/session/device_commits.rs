@@ -10,14 +10,14 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, OnceLock, mpsc};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
 use super::backing_file::{WriteHandler, mount_backing_file};
 use super::block_mount::attach_loop_device;
-use crate::own_mount::call_without_descriptors;
+use crate::own_mount::{call_without_descriptors, identify_file};
 
 /// The first page is at 0. No folio contains both, so dirtying one never waits for the write of the other.
 const SECOND_PAGE_OFFSET: u64 = 1 << 30;
@@ -41,6 +41,8 @@ impl PageWriter {
 pub struct DeviceCommits {
     writer: Mutex<Option<PageWriter>>,
     is_active: AtomicBool,
+    /// The device number of the backing file.
+    pub backing_device: OnceLock<(u32, u32)>,
     /// Ends the waits for commits, since the end of a mount syncs its device even after `umount -f`.
     pub session_end: CancellationToken,
 }
@@ -89,6 +91,8 @@ impl DeviceCommits {
             .spawn(|| call_without_descriptors(write_pages))?;
         let writer = PageWriter { offsets, results };
         writer.receive_result()?;
+        let (device, _) = identify_file(&backing_mount, "").ok_or(io::ErrorKind::NotConnected)?;
+        self.backing_device.get_or_init(|| device);
         *self.writer.lock() = Some(writer);
         Ok(())
     }
@@ -115,7 +119,7 @@ impl DeviceCommits {
         self.is_active.fetch_and(is_dirty, SeqCst);
     }
 
-    /// Blocks until no page is dirty. The kernel would otherwise log an I/O error after the exit of this process.
+    /// Blocks until no page is dirty. The kernel would otherwise log an I/O error once the backing file's connection has ended.
     pub fn stop(&self) {
         self.session_end.cancel();
         let Some(PageWriter { offsets, results }) = self.writer.lock().take() else { return };

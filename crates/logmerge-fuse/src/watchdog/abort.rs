@@ -25,10 +25,9 @@ pub const ABORT_PROCESS_NAME: &str = "fuse-abort";
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Call it only while the file system is mounted, since the kernel reuses device numbers.
-pub fn open_abort_file(state: &SharedState) -> io::Result<File> {
+pub fn open_abort_file((major, minor): (u32, u32)) -> io::Result<File> {
     let connections = create_detached_mount("fusectl")
         .or_else(|_| File::open("/sys/fs/fuse/connections").map(Into::into))?;
-    let (major, minor) = state.get_device();
     let path = format!("{}/abort", major << 20 | minor);
     Ok(rustix::fs::openat(connections, path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?.into())
 }
@@ -37,7 +36,7 @@ pub fn open_abort_file(state: &SharedState) -> io::Result<File> {
 pub fn start_abort_process(state: &SharedState, memory_file: File) -> io::Result<()> {
     let mut command = Command::new("/proc/self/exe");
     command.arg0(ABORT_PROCESS_NAME).arg(WATCHDOG_ARGUMENT).current_dir("/");
-    command.stdin(memory_file).stdout(open_abort_file(state)?).stderr(Stdio::null());
+    command.stdin(memory_file).stdout(open_abort_file(state.get_device())?).stderr(Stdio::null());
     // SAFETY: the closure runs in a process with one thread, and calls only async-signal-safe functions.
     unsafe {
         command.pre_exec(|| match libc::fork() {

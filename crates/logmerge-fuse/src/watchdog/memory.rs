@@ -32,6 +32,8 @@ pub struct SharedState {
     pub watchdog_process_id: AtomicI32,
     /// The major and minor device numbers of the mount.
     pub device: [AtomicU32; 2],
+    /// The `abort` file of the connection that serves the loop device's backing file, or -1.
+    pub backing_abort_descriptor: AtomicI32,
     /// When the client stops using its caches, on `CLOCK_BOOTTIME`.
     pub expiry_nanos: AtomicU64,
     /// Rises before and after each invalidation, so it is odd during one.

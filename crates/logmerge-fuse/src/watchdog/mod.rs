@@ -127,11 +127,16 @@ impl Watchdog {
     }
 
     /// Starts the watchdog, and restarts it if it is killed. It exits after this process or the connection ends.
+    /// `backing_device` is the device number of the loop device's backing file, if this process serves that.
     pub fn start_process(
         self: &Arc<Self>,
         session_device: BorrowedFd<'_>,
         mount_point: &Path,
+        backing_device: Option<(u32, u32)>,
     ) -> io::Result<()> {
+        let backing_abort_file = backing_device.map(abort::open_abort_file).transpose()?;
+        let backing_abort_descriptor = backing_abort_file.map_or(-1, IntoRawFd::into_raw_fd);
+        self.memory.backing_abort_descriptor.store(backing_abort_descriptor, SeqCst);
         let ((major, minor), _) =
             identify_file(rustix::fs::CWD, mount_point).ok_or(io::ErrorKind::NotConnected)?;
         self.memory.device[0].store(major, SeqCst);
@@ -139,7 +144,7 @@ impl Watchdog {
         if let Err(error) = abort::start_abort_process(&self.memory, self.memory_file.try_clone()?) {
             tracing::info!(%error, "no process aborts the connection if the mount and its watchdog are killed");
         }
-        self.abort_file.get_or_init(|| abort::open_abort_file(&self.memory).ok());
+        self.abort_file.get_or_init(|| abort::open_abort_file(self.memory.get_device()).ok());
         let device = clone_device(session_device)?;
         let mut command = Command::new("/proc/self/exe");
         command.arg0("logmerge").arg(WATCHDOG_ARGUMENT).current_dir("/");
@@ -151,6 +156,7 @@ impl Watchdog {
                 watchdog.memory.watchdog_process_id.store(rustix::process::getpid().as_raw_pid(), SeqCst);
                 // Clears `FD_CLOEXEC`.
                 libc::fcntl(watchdog.namespace_descriptor, libc::F_SETFD, 0);
+                libc::fcntl(backing_abort_descriptor, libc::F_SETFD, 0);
                 process::prepare_process(parent_id)
             })
         };
@@ -167,7 +173,7 @@ impl Watchdog {
         let Some(Some(first_file)) = self.abort_file.get() else { return false };
         let get_inode = |file: &File| file.metadata().ok().map(|metadata| metadata.ino());
         !is_connected(self.device().as_fd())
-            && abort::open_abort_file(&self.memory)
+            && abort::open_abort_file(self.memory.get_device())
                 .is_ok_and(|file| get_inode(&file) == get_inode(first_file))
     }
 

@@ -69,7 +69,7 @@ pub fn run_watchdog() -> io::Result<()> {
     let mount_process = open_mount_process(state);
     let parent_exit = CancellationToken::new();
     let exit_guard = parent_exit.clone().drop_guard();
-    std::thread::spawn(exit_with_connection);
+    std::thread::spawn(|| exit_with_connection(state));
     std::thread::spawn(move || {
         // SAFETY: both pointers are valid.
         unsafe { libc::sigwait(&build_signal_set(&[PARENT_EXIT_SIGNAL]), &mut 0) };
@@ -133,11 +133,14 @@ async fn handle_expiries(state: &SharedState, mount_process: Option<&OwnedFd>) -
     }
 }
 
-fn exit_with_connection() {
+fn exit_with_connection(state: &SharedState) {
     // Each request would wake a blocking call.
     while is_connected(DEVICE) {
         std::thread::sleep(Duration::from_secs(1));
     }
+    // `umount -f` syncs the loop device, and must not wait for a stopped mount process.
+    // SAFETY: the call reads one byte, and fails for the descriptor -1.
+    unsafe { libc::write(state.backing_abort_descriptor.load(SeqCst), b"1".as_ptr().cast(), 1) };
     std::process::exit(0);
 }
 
@@ -269,7 +272,7 @@ async fn invalidate_after_exit(state: &SharedState) {
         timeout(state.get_lease() / 4, wait_until(POLL_INTERVAL, || pages.has_reached_every_page())).await;
     // Without `resend_requests`, only an abort ends the requests that block notifications. Those keep the file system
     // mounted, so if one remains, the device number was not reused when the file was opened.
-    if let Ok(mut abort_file) = open_abort_file(state)
+    if let Ok(mut abort_file) = open_abort_file(state.get_device())
         && pages.count_blocked_notifications() > 0
     {
         let _ = abort_file.write_all(b"1");
