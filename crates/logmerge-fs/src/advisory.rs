@@ -135,13 +135,11 @@ impl LockHolders {
         inodes.iter().copied().collect()
     }
 
+    /// It must do so for every handle that lost one, since any of them may be that of the caller's ancestor.
     fn replaces_lost_lock(&self, lock: &AdvisoryLock) -> bool {
         let by_inode = self.by_inode.read();
-        by_inode
-            .get(&lock.inode)
-            .into_iter()
-            .flatten()
-            .any(|holder| holder.handle.is_lost_lock_replaced_by(lock))
+        let handles = by_inode.get(&lock.inode).into_iter().flatten().map(|holder| &holder.handle);
+        handles.filter(|handle| handle.has_lost_lock()).all(|handle| handle.is_lost_lock_replaced_by(lock))
     }
 
     pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
@@ -310,7 +308,8 @@ impl File {
             && self.description.shared.lock_holders.list_inodes_with_lost_lock().contains(&self.inode())
     }
 
-    /// Whether this handle has been granted a lock since the last fence that overlaps a lost lock, and is at least as strong.
+    /// Whether this handle has been granted a lock since the last fence that overlaps a lost lock of each handle that has one, and is
+    /// at least as strong.
     pub fn has_new_lock_grant(&self) -> bool {
         self.description.status.get_grant_fence_count() == Some(self.to_file_system().fence_count())
     }
