@@ -84,10 +84,12 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         let files = files.clone();
         AbortOnDropHandle::new(tokio::spawn(async move { files.caches.restore_writable_files().await }))
     })?;
-    state
+    let describe_watchdog_error =
+        |error: io::Error| io::Error::new(error.kind(), format!("start watchdog failed: {error}"));
+    let watchdog_command = state
         .watchdog
-        .start_process(session.as_fd(), &root_path, state.device_commits.backing_device.get().copied())
-        .map_err(|error| io::Error::new(error.kind(), format!("start watchdog failed: {error}")))?;
+        .prepare_command(session.as_fd(), &root_path, state.device_commits.backing_device.get().copied())
+        .map_err(describe_watchdog_error)?;
     if !options.legacy_kernel {
         state.directories.pruner.enable_pruning(session.notifier());
     }
@@ -103,6 +105,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         let attach = move || attach_block_mount(&state, ManuallyDrop::into_inner(descriptor), &mount_point);
         tokio::task::spawn_blocking(attach).await??;
     }
+    state.watchdog.start_process(watchdog_command).map_err(describe_watchdog_error)?;
     state.own_mount.start_alias_walk(walk_guard);
     let fifo_state = state.clone();
     Ok(Mount {

@@ -214,6 +214,7 @@ impl Adapter {
         send: fn(ReplyContext<'_>, R, T),
         operation: impl FnOnce(Context) -> F,
     ) {
+        self.state.watchdog.wait_until_started();
         let is_mutation = matches!(kind, RequestKind::Mutation | RequestKind::Removal | RequestKind::Opening);
         if (is_mutation || matches!(kind, RequestKind::Ordinary))
             && let Err(errno) = self.check_caller(request.pid())

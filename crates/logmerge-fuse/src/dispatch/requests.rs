@@ -105,7 +105,7 @@ impl Filesystem for Adapter {
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
         if self.state.unmount_hook.is_installing() {
-            return self.state.unmount_hook.send_entry(reply);
+            return self.state.unmount_hook.send_entry(parent, reply);
         }
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         if self.state.own_mount.is_alias_directory_lookup(request.pid(), parent, &name) {
@@ -155,7 +155,7 @@ impl Filesystem for Adapter {
         }
         let inode = self.to_inode(inode);
         if self.state.unmount_hook.is_installing() {
-            return self.state.unmount_hook.send_root_attributes(inode, reply);
+            return self.state.unmount_hook.send_directory_attributes(inode, reply);
         }
         self.respond(Ordinary, request, reply, send_attributes, |context| async move {
             let Context { caller, request_id, .. } = &context;
@@ -439,7 +439,11 @@ impl Filesystem for Adapter {
         reply: ReplyEmpty,
     ) {
         if inode == HOOK_NODE_ID {
-            self.state.unmount_hook.record_close();
+            // No change precedes the start of the watchdog.
+            if !self.state.unmount_hook.record_close() || !self.state.watchdog.has_started() {
+                return reply.ok();
+            }
+            tracing::info!("the unmount hook has ended; each further change waits for its commit");
             return self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
                 context.commit_for_unmount().await;
                 Ok(())

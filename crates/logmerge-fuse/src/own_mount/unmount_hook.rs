@@ -26,6 +26,8 @@ use crate::linux::convert::{GENERATION, to_fuse_attributes};
 pub const HOOK_PROCESS_NAME: &str = "unmount-hook";
 /// No file has this inode number, since the root is the only inode of its group.
 pub const HOOK_NODE_ID: INodeNo = INodeNo(3);
+/// The hook file's parent. A child of the root would send its events to the root's `inotify` watches.
+const DIRECTORY_INODE: InodeNumber = InodeNumber(4);
 
 #[derive(Default)]
 pub struct UnmountHook {
@@ -43,7 +45,7 @@ impl UnmountHook {
         self.is_installing.store(true, SeqCst);
         let result = start_hook_process(detached_mount, argument);
         self.is_installing.store(false, SeqCst);
-        let socket = result.inspect_err(|_| self.record_close())?;
+        let socket = result.inspect_err(|_| _ = self.record_close())?;
         self.socket.get_or_init(|| socket);
         Ok(())
     }
@@ -58,28 +60,38 @@ impl UnmountHook {
     }
 
     /// Answers the permission check of the hook's process without the cluster.
-    pub fn send_root_attributes(&self, root: InodeNumber, reply: ReplyAttr) {
-        let attributes = build_placeholder_attributes(root, FileType::Directory, libc::S_IXUSR);
-        reply.attr(&Duration::ZERO, &to_fuse_attributes(&attributes));
+    pub fn send_directory_attributes(&self, inode: InodeNumber, reply: ReplyAttr) {
+        reply.attr(&Duration::ZERO, &build_directory_attributes(inode));
     }
 
     /// The name has no TTL, so no later walk finds the file.
-    pub fn send_entry(&self, reply: ReplyEntry) {
-        reply.entry(&Duration::ZERO, &build_file_attributes(), GENERATION);
+    pub fn send_entry(&self, parent: INodeNo, reply: ReplyEntry) {
+        let attributes = if parent == INodeNo::ROOT {
+            build_directory_attributes(DIRECTORY_INODE)
+        } else {
+            build_file_attributes()
+        };
+        reply.entry(&Duration::ZERO, &attributes, GENERATION);
     }
 
     pub fn send_file_attributes(&self, reply: ReplyAttr) {
         reply.attr(&Duration::ZERO, &build_file_attributes());
     }
 
+    /// A `fanotify` listener can open the file after its close. The handle belongs to no other file.
     pub fn open_file(&self, reply: ReplyOpen) {
-        self.is_file_open.store(true, SeqCst);
-        reply.opened(FileHandle(0), FopenFlags::FOPEN_DIRECT_IO);
+        self.is_file_open.fetch_or(self.is_installing(), SeqCst);
+        reply.opened(FileHandle(u64::MAX), FopenFlags::FOPEN_DIRECT_IO);
     }
 
-    pub fn record_close(&self) {
-        self.is_file_open.store(false, SeqCst);
+    /// Returns whether the hook was active.
+    pub fn record_close(&self) -> bool {
+        self.is_file_open.swap(false, SeqCst)
     }
+}
+
+fn build_directory_attributes(inode: InodeNumber) -> FileAttr {
+    to_fuse_attributes(&build_placeholder_attributes(inode, FileType::Directory, libc::S_IXUSR))
 }
 
 fn build_file_attributes() -> FileAttr {
@@ -122,9 +134,12 @@ pub fn run_hook_process() -> io::Result<()> {
     }
     rustix::thread::set_name(&CString::new(HOOK_PROCESS_NAME)?)?;
     let mut socket = UnixStream::from(io::stdin().as_fd().try_clone_to_owned()?);
-    // The name is too long for a file.
-    let path =
-        CString::new(format!("/proc/self/fd/{}/{}", libc::STDOUT_FILENO, "#".repeat(MAX_NAME_BYTES + 1)))?;
+    // The directory's name is too long to be that of another file.
+    let path = CString::new(format!(
+        "/proc/self/fd/{}/{}/file",
+        libc::STDOUT_FILENO,
+        "#".repeat(MAX_NAME_BYTES + 1)
+    ))?;
     // SAFETY: `path` is a C string.
     let errno = match unsafe { libc::acct(path.as_ptr()) } {
         0 => 0,

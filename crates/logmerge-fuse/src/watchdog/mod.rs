@@ -59,6 +59,7 @@ pub struct Watchdog {
     device: OnceLock<File>,
     /// Identifies the connection, whose number the kernel reuses after the unmount.
     abort_file: OnceLock<Option<File>>,
+    start_event: OnceLock<()>,
     is_expired: watch::Sender<bool>,
     /// Cancelled if the watchdog cannot be restarted.
     pub failure: CancellationToken,
@@ -121,19 +122,20 @@ impl Watchdog {
             free_slots,
             device,
             abort_file,
+            start_event: OnceLock::new(),
             is_expired,
             failure,
         })
     }
 
-    /// Starts the watchdog, and restarts it if it is killed. It exits after this process or the connection ends.
+    /// Returns the command for [`Self::start_process`].
     /// `backing_device` is the device number of the loop device's backing file, if this process serves that.
-    pub fn start_process(
+    pub fn prepare_command(
         self: &Arc<Self>,
         session_device: BorrowedFd<'_>,
         mount_point: &Path,
         backing_device: Option<(u32, u32)>,
-    ) -> io::Result<()> {
+    ) -> io::Result<Command> {
         let backing_abort_file = backing_device.map(abort::open_abort_file).transpose()?;
         let backing_abort_descriptor = backing_abort_file.map_or(-1, IntoRawFd::into_raw_fd);
         self.memory.backing_abort_descriptor.store(backing_abort_descriptor, SeqCst);
@@ -160,7 +162,26 @@ impl Watchdog {
                 process::prepare_process(parent_id)
             })
         };
-        supervisor::start_supervisor(command, self.memory.get_lease(), self.failure.clone())
+        Ok(command)
+    }
+
+    /// Starts the watchdog, and restarts it if it is killed. It exits after this process or the connection ends.
+    ///
+    /// This process must have no descriptor of the mount. A killed thread could otherwise wait for the reply to DESTROY, while
+    /// the watchdog keeps the connection and waits for the exit of that thread.
+    pub fn start_process(&self, command: Command) -> io::Result<()> {
+        supervisor::start_supervisor(command, self.memory.get_lease(), self.failure.clone())?;
+        self.start_event.get_or_init(|| ());
+        Ok(())
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.start_event.get().is_some()
+    }
+
+    /// Blocks until [`Self::start_process`] has succeeded.
+    pub fn wait_until_started(&self) {
+        self.start_event.wait();
     }
 
     /// A device for notifications.
