@@ -11,7 +11,9 @@ A tester (a model) found it with `consensus/failover-fences-unawaited-mount`. It
 So only the inodes that were in use at a fence are rechecked under locks. For the others, `has_committed_change` reads the committed owner and entry, and locks follow only if they differ.
 The leader requests no sweep until every client has reported or is fenced.
 
-**Limit.** A `chown` whose client dies during the failover, before the call returns, is missed if it commits after the recheck or the inode has left `KernelPermissions`.
+**Regression.** A tester showed with `consensus/failover-skips-owner-recheck` that an inode which had left `KernelPermissions` had no owner to compare. `EvictedOwners` now keeps it while the inode is open or in use.
+
+**Limit.** A `chown` whose client dies during the failover, before the call returns, is missed if it commits after the recheck.
 The kernel then refuses the new owner's `fchmod` until the next `stat`, as it does if a client dies between its commit and its announcement.
 
 **Tests.** The script, `consensus/failover-sweep-fences-unawaited-mount` and `committed_change_is_found_without_a_lock`.

@@ -7,8 +7,11 @@ The case without a waiter has [its own entry](known-k16-slow-rotation-fences-una
 
 **Rejected.** Any path for the late mount's writes is also open to the holder of a leaked `client.pem`. One commit before the switch would lose the next write.
 
-**Fix.** The fence stays, but has no write to lose. Before it replaces a file, `credentials rotate` sends `AnnounceRotation` under the old credentials, and waits until each connected client has committed.
+**Fix.** The fence stays, but has no write to lose. Before it replaces a file, `credentials rotate` sends `AnnounceRotation` under the old credentials, and waits until each client has committed.
 From then on a mount commits each change before it returns, and every client has no commit interval. That ends at the first renewal under new credentials, or after an hour.
+
+**Two mistakes in the fix,** found by a tester (a model). It did not wait for a client that was reconnecting (`operator/rotation-skips-reconnecting-mount`), and a command that could not write its files had already
+slowed every mount (`operator/failed-rotation-slows-mounts`). It now waits for every registered client, and writes the files under temporary names first.
 
 **Limits.** The fence still takes file locks, unwritten stores through a mapping, and a library client's latest changes. If no leader accepts the old credentials, the command warns and rotates without the announcement.
 

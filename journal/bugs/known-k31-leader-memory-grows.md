@@ -23,4 +23,5 @@ and used jemalloc's sampling profiler. The leader's live heap in ten dumps, in M
 | `Ledger::recent_changes` | 0.1 | 0.5 | 0.6 | 0.8 | 0.8 | 0.8 | 0.9 | 0.9 | 1.0 | 1.0 |
 
 The log grows until each snapshot, and the ledger keeps at most 262,144 changes. Anonymous memory was between 39 and 49 MiB from minute 7 on.
-An unchanged release build beside it grew from 164 MiB in minute 10 to 187 MiB in minute 32, and its followers by 10 MiB each. Its heap was not profiled.
+An unchanged release build beside it had 164 MiB in minute 10, 187 in minute 32 and 220 in minute 43, while the load rose: its main tree grew from 103,000 items to 374,000, and its locks from 10,800 ranges to 26,600.
+That run reached no constant level, and its heap was not profiled.

@@ -107,7 +107,7 @@ impl AdminClient {
         self.call_leader(ServerRequest::FenceAllClients).await.map(drop)
     }
 
-    /// Returns when each connected client has committed, and keeps no change uncommitted until it has new credentials.
+    /// Returns when each client has committed, and keeps no change uncommitted until it has new credentials.
     pub async fn announce_rotation(&self) -> anyhow::Result<()> {
         let request = self.servers.call_with_timeout(ServerRequest::AnnounceRotation, self.request_timeout);
         Ok(request.await.map(drop)?)

@@ -24,6 +24,11 @@ impl FileSystem {
         self.shared.client.retain_unlocked_inodes(inodes)
     }
 
+    /// Removes the inodes that this client uses or has open.
+    pub fn retain_unused_inodes(&self, inodes: &mut Vec<InodeNumber>) {
+        self.shared.client.retain_unused_inodes(inodes)
+    }
+
     /// From [`MAX_REPORTED_USES`](crate::MAX_REPORTED_USES) on, other clients also wait for this one when they move
     /// directories that it does not use.
     pub fn count_reported_uses(&self) -> usize {

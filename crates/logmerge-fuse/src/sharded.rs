@@ -49,6 +49,11 @@ impl<K: Copy + Eq + Hash, V, const CAPACITY: usize> RecentMap<K, V, CAPACITY> {
         self.current.keys().chain(self.previous.keys())
     }
 
+    /// The entries that the next `get_or_insert_with` evicts, if it evicts any.
+    pub fn get_expiring_entries(&self) -> Option<&HashMap<K, V>> {
+        (self.current.len() >= CAPACITY).then_some(&self.previous)
+    }
+
     /// Makes `key` the most recent one.
     pub fn get_or_insert_with(&mut self, key: K, create_value: impl FnOnce() -> V) -> &mut V {
         if self.current.len() >= CAPACITY {

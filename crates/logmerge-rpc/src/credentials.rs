@@ -104,21 +104,38 @@ impl ClusterCredentials {
     /// Creates `directory`, with one file `ROLE.pem` of mode 0600 for each role. Overwrites nothing.
     pub fn save(&self, directory: &Path) -> io::Result<()> {
         fs::DirBuilder::new().mode(0o700).create(directory)?;
-        self.replace_files(directory)
+        self.stage_files(directory)?.replace_files()
     }
 
-    /// Replaces each `ROLE.pem` in `directory` atomically. A file keeps its owner, and a new one gets the directory's.
-    pub fn replace_files(&self, directory: &Path) -> io::Result<()> {
-        for role in Role::ALL {
+    /// Writes each `ROLE.pem` under a temporary name in `directory`. A file keeps its owner, and a new one gets the directory's.
+    pub fn stage_files(&self, directory: &Path) -> io::Result<StagedCredentials> {
+        let stage_file = |role: Role| {
             let path = role.get_credentials_path(directory);
             let owner = fs::metadata(&path).or_else(|_| fs::metadata(directory))?;
             let mut file = tempfile::NamedTempFile::new_in(directory)?;
             fchown(&file, Some(owner.uid()), Some(owner.gid()))?;
             file.write_all(self.pem_texts[role as usize].as_bytes())?;
             file.as_file().sync_all()?;
+            Ok((file, path))
+        };
+        let files = Role::ALL.into_iter().map(stage_file).collect::<io::Result<_>>()?;
+        Ok(StagedCredentials { files, directory: File::open(directory)? })
+    }
+}
+
+/// Dropping it removes the temporary files.
+pub struct StagedCredentials {
+    files: Vec<(tempfile::NamedTempFile, std::path::PathBuf)>,
+    directory: File,
+}
+
+impl StagedCredentials {
+    /// Replaces each `ROLE.pem` atomically.
+    pub fn replace_files(self) -> io::Result<()> {
+        for (file, path) in self.files {
             file.persist(path)?;
         }
-        File::open(directory)?.sync_all()
+        self.directory.sync_all()
     }
 }
 

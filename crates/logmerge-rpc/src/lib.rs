@@ -24,7 +24,7 @@ mod transport;
 
 pub use backoff::Backoff;
 pub use channel::{Receiver, Sender};
-pub use credentials::{ClusterCredentials, Credentials, Role, compute_refusal_timeout};
+pub use credentials::{ClusterCredentials, Credentials, Role, StagedCredentials, compute_refusal_timeout};
 pub use error::RpcError;
 pub use frame::MAX_FRAME_BYTES;
 pub use handshake::{MAX_LEASE_RATIO, PROTOCOL_VERSION, Service};

@@ -92,6 +92,14 @@ impl Client {
         inodes.retain(|inode| !state.is_inode_locked(*inode));
     }
 
+    /// Removes the inodes that this client uses or has open.
+    pub fn retain_unused_inodes(&self, inodes: &mut Vec<InodeNumber>) {
+        let state = self.shared.state.read();
+        inodes.retain(|inode| {
+            !state.process.open_inodes.contains(*inode) && !state.inode_uses.table.lock().has_use(*inode)
+        });
+    }
+
     /// See [`MAX_REPORTED_USES`].
     pub fn count_reported_uses(&self) -> usize {
         self.shared.state.lock().inode_uses.table.lock().reported().len()

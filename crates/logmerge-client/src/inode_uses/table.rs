@@ -107,6 +107,10 @@ impl UseTable {
         std::mem::take(&mut self.unlocked)
     }
 
+    pub fn has_use(&self, inode: InodeNumber) -> bool {
+        self.inodes.contains_key(&inode)
+    }
+
     pub fn reported(&self) -> &BTreeSet<UsedInodes> {
         &self.reported
     }

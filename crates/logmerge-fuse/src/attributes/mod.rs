@@ -3,6 +3,7 @@
 mod caller_refresh;
 mod changes;
 mod directory_times;
+mod evicted_owners;
 mod link_counts;
 mod overlay_copies;
 mod permission_refresh;
@@ -42,6 +43,7 @@ impl AttributeReply {
 
 /// Each `caller` argument acts for the thread that sent the request.
 pub struct KernelAttributes {
+    file_system: FileSystem,
     files: Arc<OpenFiles>,
     own_mount: Arc<OwnMount>,
     watchdog: Arc<Watchdog>,
@@ -53,10 +55,16 @@ pub struct KernelAttributes {
 }
 
 impl KernelAttributes {
-    pub fn new(files: Arc<OpenFiles>, own_mount: Arc<OwnMount>, watchdog: Arc<Watchdog>) -> Self {
+    pub fn new(
+        file_system: FileSystem,
+        files: Arc<OpenFiles>,
+        own_mount: Arc<OwnMount>,
+        watchdog: Arc<Watchdog>,
+    ) -> Self {
         let (directory_time_policy, permissions, pending_removals, has_upper_layer, overlay_copies) =
             Default::default();
         Self {
+            file_system,
             files,
             own_mount,
             watchdog,
@@ -140,6 +148,7 @@ impl KernelAttributes {
             ))
             .await;
         }
+        self.prune_evicted_owners();
         if is_reachable {
             self.refresh_permissions(thread_id, &reply.attributes, true).await;
         } else {
@@ -151,6 +160,7 @@ impl KernelAttributes {
 
     /// Called before each CREATE and TMPFILE reply.
     pub async fn prepare_creation_reply(&self, thread_id: u32, reply: &mut AttributeReply) {
+        self.prune_evicted_owners();
         self.permissions.record_reply(&reply.attributes);
         self.protect_link_count(thread_id, reply, false).await;
     }

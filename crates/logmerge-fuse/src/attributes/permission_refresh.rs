@@ -19,6 +19,7 @@ use rustix::fs::{AtFlags, StatxFlags};
 
 use super::KernelAttributes;
 use super::caller_refresh::CallerRefresh;
+use super::evicted_owners::EvictedOwners;
 use crate::directories::move_retries::wait_until;
 use crate::files::Assignment;
 use crate::own_mount::read_status;
@@ -57,8 +58,15 @@ struct TrackedInode {
     min_link_count: u32,
 }
 
+impl TrackedInode {
+    fn get_owner(&self) -> Option<Owner> {
+        self.permissions.map(|[_, uid, gid]| Owner { uid, gid })
+    }
+}
+
 #[derive(Default)]
 pub struct KernelPermissions {
+    evicted_owners: EvictedOwners,
     inodes: Sharded<RecentMap<InodeNumber, TrackedInode, SHARD_INODE_COUNT>>,
     started_refresh_count: AtomicU64,
     /// Locked from the check of a `CallerRefresh` until the end of the invalidation that it permits.
@@ -72,7 +80,12 @@ impl KernelPermissions {
         attributes: Option<&Attributes>,
         update: impl FnOnce(&mut TrackedInode) -> T,
     ) -> T {
-        update(self.inodes.lock_shard(inode).get_or_insert_with(inode, || TrackedInode {
+        let mut shard = self.inodes.lock_shard(inode);
+        if let Some(entries) = shard.get_expiring_entries() {
+            let owners = entries.iter().filter_map(|(inode, tracked)| Some((*inode, tracked.get_owner()?)));
+            self.evicted_owners.insert_owners(owners);
+        }
+        update(shard.get_or_insert_with(inode, || TrackedInode {
             permissions: attributes.and_then(get_permissions),
             refresh: None,
             has_failed_refresh: false,
@@ -191,10 +204,17 @@ impl KernelAttributes {
         wait_until(try_invalidate).await
     }
 
-    /// The owner in the last reply for `inode`, unless that has left the table.
+    /// The owner in the last reply for `inode`, which is open or in use.
     pub fn get_replied_owner(&self, inode: InodeNumber) -> Option<Owner> {
-        let [_, uid, gid] = self.permissions.inodes.lock_shard(inode).get(&inode)?.permissions?;
-        Some(Owner { uid, gid })
+        let owner = self.permissions.inodes.lock_shard(inode).get(&inode).and_then(TrackedInode::get_owner);
+        owner.or_else(|| self.permissions.evicted_owners.get_owner(inode))
+    }
+
+    /// Call it for each reply with attributes, with no mutex held.
+    pub(super) fn prune_evicted_owners(&self) {
+        self.permissions
+            .evicted_owners
+            .prune_if_needed(|inodes| self.file_system.retain_unused_inodes(inodes));
     }
 
     /// Whether the kernel's checks of `inode` may use an old mode or owner.

@@ -57,7 +57,12 @@ impl MountState {
         let own_mount = Arc::new(OwnMount::new(mount_point, root, lease, get_cached_path));
         let watchdog = Arc::new(Watchdog::new(lease)?);
         let files = Arc::new(OpenFiles::new(file_system.clone(), own_mount.clone(), watchdog.clone()));
-        let attributes = Arc::new(KernelAttributes::new(files.clone(), own_mount.clone(), watchdog.clone()));
+        let attributes = Arc::new(KernelAttributes::new(
+            file_system.clone(),
+            files.clone(),
+            own_mount.clone(),
+            watchdog.clone(),
+        ));
         let threads = Arc::new(RequestThreads::new(
             environment,
             options.get_thread_count()?,

@@ -86,7 +86,7 @@ pub enum ServerRequest {
     FenceAllClients,
     /// Administrators. Answered by `Done`.
     FreeLeakedBlocks(Vec<LeakedBlocks>),
-    /// Administrators. Sends `RotationAnnounced` to the clients. Answered by `Done` once each connected one has committed.
+    /// Administrators. Sends `RotationAnnounced` to the clients. Answered by `Done` once each has committed.
     AnnounceRotation,
 }
 

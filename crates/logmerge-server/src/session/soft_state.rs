@@ -456,12 +456,9 @@ impl SoftState {
         self.rotation = Some(rotation);
     }
 
-    /// The connected clients that have not answered the announcement of a rotation.
+    /// The clients that have not answered the announcement of a rotation.
     pub fn list_unprepared_clients(&self) -> Vec<u64> {
-        let clients = self
-            .clients
-            .iter()
-            .filter(|(_, client)| client.is_connected() && !client.is_prepared_for_rotation);
+        let clients = self.clients.iter().filter(|(_, client)| !client.is_prepared_for_rotation);
         clients.map(|(client_id, _)| client_id.0).collect()
     }
 

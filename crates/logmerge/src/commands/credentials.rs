@@ -1,10 +1,8 @@
 //! `logmerge credentials`
 
-use std::io::ErrorKind;
-
 use anyhow::Context;
 use logmerge_admin::AdminClient;
-use logmerge_rpc::ClusterCredentials;
+use logmerge_rpc::{ClusterCredentials, StagedCredentials};
 
 use crate::options::{GlobalOptions, SettingOverrides};
 use crate::process::print_line;
@@ -41,21 +39,20 @@ pub async fn run(
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     let config = options.load_config(&SettingOverrides::default())?;
-    // A key may have leaked or be lost, so no failure prevents the rotation.
-    if let Err(error) = announce_rotation(options).await {
-        eprintln!(
-            "warning: a client that is cut off by the rotation can lose its uncommitted changes: {error:#}"
-        );
-    }
-    let path = config.credentials_directory.display();
+    let (directory, path) = (&config.credentials_directory, config.credentials_directory.display());
     let credentials = ClusterCredentials::generate(config.cluster_id);
-    let result = match credentials.save(&config.credentials_directory) {
-        Err(error) if error.kind() == ErrorKind::AlreadyExists => {
-            credentials.replace_files(&config.credentials_directory)
+    let result = async {
+        // The announcement slows the mounts, so it follows every step that is likely to fail.
+        let staged = directory.try_exists()?.then(|| credentials.stage_files(directory)).transpose()?;
+        // A key may have leaked or be lost, so its failure does not prevent the rotation.
+        if let Err(error) = announce_rotation(options).await {
+            eprintln!(
+                "warning: a client that is cut off by the rotation can lose its uncommitted changes: {error:#}"
+            );
         }
-        result => result,
+        staged.map_or_else(|| credentials.save(directory), StagedCredentials::replace_files)
     };
-    result.with_context(|| {
+    result.await.with_context(|| {
         format!("replace credentials failed; correct the cause and repeat the command (path={path})")
     })?;
     print_line(format!(
