@@ -307,8 +307,8 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [On a full file system, `msync` gave `EIO` and blamed a fence](pages-full-msync-reports-fence.md) | `pages/full-msync-reports-fence` |
 | [On a full file system, stores through a mapping reverted under a file lock](pages-full-writeback-reverts-locked-mapping.md) | `pages/full-writeback-reverts-locked-mapping` |
 | [On a full file system, `stat` waited until space was freed](pages-full_file_system_stalls_release.md) | `pages/full_file_system_stalls_release` |
-| [An `io_uring` read into a shared mapping was lost](pages-io_uring_read_into_mapping_lost.md) | `pages/io_uring_read_into_mapping_lost` |
-| [A read into a shared mapping is lost if the mount cannot find its buffer](pages-io_uring_worker_read_into_mapping_lost.md) | `pages/io_uring_worker_read_into_mapping_lost` |
+| [An `io_uring` read overwrote the mapped buffer of an earlier read](pages-io-uring-close-overwrites-old-buffer.md) | `pages/io-uring-close-overwrites-old-buffer` |
+| [An `io_uring` read into a shared mapping is lost](pages-io_uring_read_into_mapping_lost.md) | `pages/io_uring_read_into_mapping_lost` |
 | [In legacy mode, `pread` and `pwrite` of one page deadlocked](pages-legacy_read_write_deadlock.md) | `pages/legacy_read_write_deadlock` |
 | [In legacy mode, a stopped mount served a modified page past its lease](pages-legacy_sendfile_stale_after_stop.md) | `pages/legacy_sendfile_stale_after_stop` |
 | [With `--local-posix-locks`, a full file system still reverted SQLite's WAL index](pages-local-locks-revert-wal-index.md) | `pages/local-locks-revert-wal-index` |

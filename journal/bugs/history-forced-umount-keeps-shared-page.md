@@ -14,5 +14,5 @@ maps a copy of each descriptor. The test is `history/forced-umount-keeps-writabl
 | Keep a descriptor with direct I/O of every cached file | `mmap` sends no request, so every `open` would need one. It outlasts the user's `close`, so `umount` would be busy, or on a separate mount would not wait for the commit |
 | Keep the locks, or kill the processes | A forgotten process would block every other node, or die although it never reads the page |
 
-**Failed attempt.** A build gave every read-only descriptor direct I/O, and the script passed. But every read then pins its buffer, so [the loss of reads into a mapping](pages-io_uring_worker_read_into_mapping_lost.md) reached read-only
+**Failed attempt.** A build gave every read-only descriptor direct I/O, and the script passed. But every read then pins its buffer, so [the loss of reads into a mapping](pages-io_uring_read_into_mapping_lost.md) reached read-only
 descriptors: 5 of 5 copies had lost pages, and 0 of 5 without the change. Lost data in plain use is worse. It would not have helped a mapping whose descriptor is closed.

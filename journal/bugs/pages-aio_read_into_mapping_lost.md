@@ -13,4 +13,4 @@ now stores only if exactly one matches, in a batch of at most 256.
 
 **Cost.** Each AIO read by a process that has a shared writable mapping of a FUSE file needs a thread.
 
-[Other reads](pages-io_uring_worker_read_into_mapping_lost.md) are still open.
+[Other reads](pages-io_uring_read_into_mapping_lost.md) are still open.

@@ -1,16 +1,29 @@
-# An `io_uring` read into a shared mapping was lost
+# An `io_uring` read into a shared mapping is lost
 
-Script and test: `pages/io_uring_read_into_mapping_lost`. It remained of [a bug that a tester (a model) found](pages-read_into_mapping_lost.md), which has the mechanism. At 6e8e160, 5 of 5 copies had pages of zeros.
+Script: `pages/io_uring_read_into_mapping_lost`, an expected failure. It is what remains of [a bug that a tester (a model) found](pages-read_into_mapping_lost.md).
 
-**Cause.** The mount stores a direct read's data at the buffer's address, and found none for `io_uring`. An earlier argument took every such read for a worker's, and the ring's entries for useless.
+**Cause**, from Linux 6.12. `fuse_get_user_pages` pins the buffer before the READ exists, and the READ has no address. `FUSE_NOTIFY_INVAL_INODE` is the only way to unmap a page, and its
+`invalidate_complete_folio2` ignores the page's reference count. `fuse_file_mmap` invalidates without a request. So a mount can neither see a pin nor wait for one.
+It can only [store the data again](pages-aio_read_into_mapping_lost.md), which needs the address.
 
-**Fix.** A FUSE file can be polled, so `io_file_supports_nowait` lets `io_read` run on the submitting thread. `io_submit_sqes` returns the entries to the application only at its end, in `io_commit_sqring`.
-So if the sender's kernel stack has both functions, its entry is still in the ring, among old ones. `QueuedReads::read_queue` reads all entries, and the mount stores the data if all that match have the same buffer.
-It needs no layout but that of an entry, and guesses nothing.
+| Read | Why the address is unknown |
+|---|---|
+| `io_uring` | The call has no address. The submission ring keeps old entries that look like running ones, and a store to their buffers corrupts memory |
+| By a process that the mount may not trace | `/proc/TID/syscall` and `mem` are refused |
+| Of another file system, with `O_DIRECT` | The mount gets no request |
+| One of several reads in one `io_submit` that may be of the same bytes, or of over 256 requests | Nothing shows which request is running, and each READ would examine all of them |
 
-`pages/io-uring-read-overwrites-old-buffer` checks that the buffer of an old entry is left alone.
+**Failed attempt.** A FUSE file can be polled, so `io_file_supports_nowait` lets `io_read` run on the submitting thread. `io_submit_sqes` returns the entries to the application only at its end.
+So if the sender's kernel stack had both functions, f235582 read all entries, and stored the data if those of that file and offset had one buffer. The script passed, though not with `IOSQE_ASYNC`.
+But a tester (a model) found three bugs, so it was undone:
 
-**Cost.** If a process has a shared writable mapping of a FUSE file, each of its direct `io_uring` reads takes a thread, and reads its `maps` and up to 256 KiB of the ring.
-At a load average of 53, the median 4 KiB read of such a process rose from 53 µs in a release build to 2.3 ms in a debug build. Its `preadv` took 1 ms in both. Without a mapping, the read took 43 and 44 µs.
+| Trigger | Effect |
+|---|---|
+| Another thread closes the read's descriptor | [The data went to an old entry's buffer](pages-io-uring-close-overwrites-old-buffer.md), and overwrote synced data |
+| The process has any shared writable mapping on a mount | Its direct `io_uring` reads into private memory were 20 to 130 times slower |
+| Successive files get the same descriptor number | The old entries made the buffer ambiguous, and 14 to 18 of 32 reads were still lost |
 
-[Other reads](pages-io_uring_worker_read_into_mapping_lost.md) are still open.
+Without the check of the stack, a linked read's data went to an old buffer too. `pages/io-uring-read-overwrites-old-buffer` tests that.
+
+No reply makes the kernel repeat a `read` call: `fuse_dev_do_write` refuses the restart codes, and `fuse_direct_io` ends the call at a short count. `io_uring` does repeat a read after `EAGAIN`, but
+`io_wq_submit_work` reports that error after a blocking attempt. And a repeated read pins its buffer before its READ again.

@@ -9,4 +9,4 @@ a new mapping can be pinned without a fault. An `mremap` that only moves a popul
 
 **Cost.** Each direct READ reads `/proc/TID/stat`, and after a fault also `maps`, on a pooled thread.
 
-[Other reads](pages-io_uring_worker_read_into_mapping_lost.md) are still open.
+[Other reads](pages-io_uring_read_into_mapping_lost.md) are still open.

@@ -18,6 +18,6 @@ Tests: the script, and `vectored_read_into_a_mapping_survives_releases_of_the_ma
 
 Cost: while a file of the mount is open `O_RDWR` and has had pages read, each direct READ on that mount starts a thread and reads four files in `/proc`.
 
-[AIO, 32-bit programs and overlayfs](pages-aio_read_into_mapping_lost.md) and [`io_uring`](pages-io_uring_read_into_mapping_lost.md) were fixed later. [Other reads](pages-io_uring_worker_read_into_mapping_lost.md) are still open.
+[AIO, 32-bit programs and overlayfs](pages-aio_read_into_mapping_lost.md) were fixed later. [Other reads](pages-io_uring_read_into_mapping_lost.md) are still open.
 
 [A later fix](pages-read_from_another_mount_into_mapping_lost.md) covers other mounts, and has removed most of that cost.

@@ -7,11 +7,9 @@ Usage: read_into_mapping_lost.py LOGMERGE [--control] [--local] [--legacy-kernel
   --control  nothing else accesses the destination
   --local    instead of the stat, a second process on mount 0 maps and unmaps the destination
   --aio, --io-uring, --overlay, --i386  the reads use AIO, io_uring, overlayfs or a 32-bit program
-  --worker   a worker of io_uring runs the reads
 """
 
 import ctypes
-import functools
 import mmap
 import multiprocessing
 import os
@@ -20,7 +18,7 @@ import sys
 import time
 from pathlib import Path
 
-from fixture.asynchronous_io import IOSQE_ASYNC, OP_READ, OP_READV, IoUring
+from fixture.asynchronous_io import OP_READ, IoUring
 from fixture.files import check_result, libc, write_synced_file
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
@@ -44,24 +42,12 @@ def read_into_buffer(descriptor, buffer, offset):
     if "--aio" in sys.argv:
         return read_with_aio(descriptor, address, offset)
     if "--io-uring" in sys.argv:
-        return read_with_io_uring(descriptor, address, offset)
+        return IoUring().run_request(
+            OP_READ, descriptor, offset, ctypes.c_char.from_address(address), READ_BYTES
+        )
     if "--remote-source" in sys.argv and offset // READ_BYTES % 2:
         return libc.read(descriptor, ctypes.c_void_p(address), ctypes.c_size_t(READ_BYTES))
     return os.readv(descriptor, [buffer])
-
-
-@functools.cache
-def get_ring_and_vector():
-    return IoUring(entry_count=8), (ctypes.c_uint64 * 4)()
-
-
-def read_with_io_uring(descriptor, address, offset):
-    (ring, vector), entry_flags = get_ring_and_vector(), IOSQE_ASYNC if "--worker" in sys.argv else 0
-    if offset // READ_BYTES % 2:
-        vector[:] = (address, 100, address + 100, READ_BYTES - 100)
-        return ring.run_request(OP_READV, descriptor, offset, vector, 2, entry_flags=entry_flags)
-    buffer = ctypes.c_char.from_address(address)
-    return ring.run_request(OP_READ, descriptor, offset, buffer, READ_BYTES, entry_flags=entry_flags)
 
 
 def read_with_aio(descriptor, address, offset):

@@ -2,7 +2,7 @@
 //!
 //! The kernel pins the pages of the caller's buffer before it sends the READ. An invalidation of the mapped file removes pinned
 //! pages too, and the reply is then copied to pages that belong to no file. The kernel starts such invalidations itself, and no
-//! reply makes it repeat a `read` call. So the data is first stored at the buffer's address, through `/proc/TID/mem`.
+//! reply makes it repeat a READ. So the data is first stored at the buffer's address, through `/proc/TID/mem`.
 
 use std::fs::File;
 use std::io;
@@ -16,7 +16,6 @@ use procfs::process::{MemoryPageFlags, PageInfo, Process};
 
 use super::OpenFiles;
 use super::senders::Sender;
-use super::shared_mappings::overlaps_any;
 use crate::linux::process::SystemCall;
 use crate::own_mount::run_without_descriptors;
 
@@ -36,17 +35,12 @@ impl OpenFiles {
     ) -> Result<()> {
         let sender = Sender::new(file_system, &self.watchdog, self.get_file(file_system, handle)?.inode());
         let store = async {
-            if slices.is_empty() {
-                return Ok(());
-            }
-            let mappings = self.shared_mappings.list_ranges(sender.thread_id).await?;
-            if !may_have_mapped_buffer(sender.thread_id, &mappings).await {
+            if slices.is_empty() || !self.may_have_mapped_buffer(sender.thread_id).await? {
                 return Ok(());
             }
             let slices = Arc::new(slices.to_vec());
             let pending_slices = Arc::downgrade(&slices);
-            let thread =
-                run_without_descriptors(move || store_slices(sender, offset, &mappings, &pending_slices));
+            let thread = run_without_descriptors(move || store_slices(sender, offset, &pending_slices));
             tokio::spawn(thread).await?.unwrap_or_else(|| Err(io::Error::other("start thread failed")))
         };
         Box::pin(store).await.map_err(|error| {
@@ -56,33 +50,29 @@ impl OpenFiles {
             )
         })
     }
-}
 
-/// Whether the thread may be reading into one of its `mappings` of this or another mount.
-async fn may_have_mapped_buffer(thread_id: u32, mappings: &[Range<u64>]) -> bool {
-    if mappings.is_empty() {
-        return false;
-    }
-    match SystemCall::read(thread_id).await {
-        Ok(SystemCall::Read(read)) => {
-            read.buffers.get_single_buffer().is_none_or(|buffer| overlaps_any(&buffer, mappings))
+    /// Whether the thread may be reading into a mapping of this or another mount.
+    async fn may_have_mapped_buffer(&self, thread_id: u32) -> io::Result<bool> {
+        let mappings = self.shared_mappings.list_ranges(thread_id).await?;
+        if mappings.is_empty() {
+            return Ok(false);
         }
-        Ok(SystemCall::SubmitAio(requests)) => requests.count_requests() <= MAX_AIO_BATCH_LENGTH,
-        Ok(SystemCall::EnterIoUring { ring_descriptor }) => ring_descriptor.is_some(),
-        _ => false,
+        let buffer = match SystemCall::read(thread_id).await {
+            Ok(SystemCall::Read(read)) => read.buffers.get_single_buffer(),
+            Ok(SystemCall::SubmitAio(requests)) if requests.count_requests() <= MAX_AIO_BATCH_LENGTH => None,
+            _ => return Ok(false),
+        };
+        Ok(buffer.is_none_or(|buffer| {
+            mappings.iter().any(|mapping| mapping.start < buffer.end && buffer.start < mapping.end)
+        }))
     }
 }
 
 /// `pending_slices` are dropped before the request is answered.
-fn store_slices(
-    sender: Sender,
-    offset: u64,
-    mappings: &[Range<u64>],
-    pending_slices: &Weak<Vec<Bytes>>,
-) -> io::Result<()> {
+fn store_slices(sender: Sender, offset: u64, pending_slices: &Weak<Vec<Bytes>>) -> io::Result<()> {
     let Some(slices) = pending_slices.upgrade().map(|slices| slices.to_vec()) else { return Ok(()) };
     let length = slices.iter().map(|slice| slice.len() as u64).sum();
-    let Some(buffers) = sender.locate_read_buffers(offset, length, mappings) else { return Ok(()) };
+    let Some(buffers) = sender.locate_read_buffers(offset, length) else { return Ok(()) };
     if are_anonymous(sender.thread_id, &buffers) {
         return Ok(());
     }

@@ -1,7 +1,7 @@
 //! Finds the system call that sent a READ, a WRITE or a truncation, for what the request omits.
 //!
-//! A thread's current call is the sender, with one exception: `io_uring` runs a read, or a write to an `O_DIRECT` descriptor, **inline**, on
-//! the submitting thread, possibly at the end of an unrelated call. So such a request counts as that call's only if the kernel
+//! A thread's current call is the sender, with one exception: `io_uring` runs a write to an `O_DIRECT` descriptor **inline**, on
+//! the submitting thread, possibly at the end of an unrelated call. So such a write counts as that call's only if the kernel
 //! stack shows that the call is still running.
 
 use std::ops::Range;
@@ -10,10 +10,7 @@ use logmerge_fs::{FileSystem, InodeNumber};
 use procfs::process::Process;
 use rustix::fs::CWD;
 
-use super::shared_mappings::overlaps_any;
-use crate::linux::process::{
-    KernelFunctions, QueuedReads, ReadArguments, SystemCall, ThreadStatistics, WriteArguments,
-};
+use crate::linux::process::{KernelFunctions, ReadArguments, SystemCall, ThreadStatistics, WriteArguments};
 use crate::own_mount::{identify_file, run_without_descriptors};
 use crate::watchdog::Watchdog;
 
@@ -21,8 +18,6 @@ use crate::watchdog::Watchdog;
 const WRITE_CALL_FUNCTIONS: &[&str] =
     &["sys_write", "sys_pwrite", "vfs_write", "io_submit_one", "sys_io_submit", "splice"];
 const IO_URING_FUNCTIONS: &[&str] = &["io_issue_sqe", "task_work_run"];
-/// A thread is in both while `io_uring_enter` runs a read whose entry is still in the submission queue.
-const FIRST_READ_ATTEMPT_FUNCTIONS: [&str; 2] = ["io_submit_sqes", "io_read"];
 const TRUNCATION_FUNCTIONS: &[&str] = &["notify_change"];
 
 #[derive(Clone, Copy, PartialEq)]
@@ -84,51 +79,26 @@ impl Sender {
         self.is_descriptor_of_file(descriptor) || is_on_overlay() == Some(true)
     }
 
-    /// Returns the addresses that receive the `length` bytes at `offset` of a direct READ, if they are certain and may overlap
-    /// `mappings`. Call it only in `run_without_descriptors`.
-    pub fn locate_read_buffers(
-        self,
-        offset: u64,
-        length: u64,
-        mappings: &[Range<u64>],
-    ) -> Option<Vec<Range<u64>>> {
-        let QueuedReads { reads, other_descriptors } = self.list_possible_reads()?;
-        let locate_read =
-            |read: ReadArguments| Some((read.descriptor, self.locate_in_read(read, offset, length)?));
-        let mut candidates = Vec::from_iter(reads.into_iter().filter_map(locate_read));
-        let mut buffers = candidates.iter().flat_map(|(_, buffers)| buffers);
-        if !buffers.any(|buffer| overlaps_any(buffer, mappings))
-            || other_descriptors.into_iter().any(|descriptor| self.may_transfer_through(descriptor))
+    /// Returns the addresses that receive the `length` bytes at `offset` of a direct READ, if only one read can have sent it.
+    /// Call it only in `run_without_descriptors`.
+    pub fn locate_read_buffers(self, offset: u64, length: u64) -> Option<Vec<Range<u64>>> {
+        let reads = match SystemCall::read_blocking(self.thread_id) {
+            Ok(SystemCall::Read(read)) => vec![read],
+            // Without `FUSE_ASYNC_DIO`, `io_submit` itself waits for each READ.
+            Ok(SystemCall::SubmitAio(requests)) => requests.list_reads(self.thread_id)?,
+            _ => return None,
+        };
+        if ThreadStatistics::read(self.thread_id).has_flag(libc::PF_IO_WORKER)
+            || KernelFunctions::read_request_stack(self.thread_id)
+                .is_some_and(|stack| stack.contains_any(IO_URING_FUNCTIONS))
         {
             return None;
         }
-        candidates.retain(|(descriptor, _)| self.may_transfer_through(*descriptor));
+        let mut candidates = reads.into_iter().filter_map(|read| {
+            self.locate_in_read(read, offset, length).filter(|_| self.may_transfer_through(read.descriptor))
+        });
         // The sender is among them. A store to the buffer of any other read would corrupt it.
-        let (_, buffers) = candidates.pop()?;
-        candidates.iter().all(|(_, other_buffers)| *other_buffers == buffers).then_some(buffers)
-    }
-
-    /// Returns reads that include the sender of a direct READ.
-    fn list_possible_reads(self) -> Option<QueuedReads> {
-        let call = SystemCall::read_blocking(self.thread_id).ok()?;
-        (!ThreadStatistics::read(self.thread_id).has_flag(libc::PF_IO_WORKER)).then_some(())?;
-        let stack = KernelFunctions::read_request_stack(self.thread_id);
-        let reads = match call {
-            SystemCall::EnterIoUring { ring_descriptor } => {
-                stack.filter(|stack| {
-                    FIRST_READ_ATTEMPT_FUNCTIONS.iter().all(|name| stack.contains_any(&[name]))
-                })?;
-                let (_, inode) =
-                    identify_file(CWD, format!("/proc/{}/fd/{}", self.thread_id, ring_descriptor?))?;
-                return QueuedReads::read_queue(self.thread_id, inode.0);
-            }
-            _ if stack.is_some_and(|stack| stack.contains_any(IO_URING_FUNCTIONS)) => return None,
-            SystemCall::Read(read) => vec![read],
-            // Without `FUSE_ASYNC_DIO`, `io_submit` itself waits for each READ.
-            SystemCall::SubmitAio(requests) => requests.list_reads(self.thread_id)?,
-            _ => return None,
-        };
-        Some(QueuedReads { reads, other_descriptors: Vec::new() })
+        candidates.next().filter(|_| candidates.next().is_none())
     }
 
     /// Returns `None` unless `read` includes the `length` bytes at `offset`.
@@ -173,7 +143,7 @@ impl Sender {
         let Ok(call) = SystemCall::read(self.thread_id).await else { return WriteOrigin::Untraceable };
         if open_flags & libc::O_DIRECT != 0 {
             match (call, KernelFunctions::read_request_stack(self.thread_id)) {
-                (SystemCall::EnterIoUring { .. }, _) => return WriteOrigin::InlineIoUring,
+                (SystemCall::EnterIoUring, _) => return WriteOrigin::InlineIoUring,
                 (_, Some(stack)) if stack.contains_any(IO_URING_FUNCTIONS) => {
                     return WriteOrigin::InlineIoUring;
                 }

@@ -49,10 +49,6 @@ impl SharedMappings {
     }
 }
 
-pub fn overlaps_any(buffer: &Range<u64>, mappings: &[Range<u64>]) -> bool {
-    mappings.iter().any(|mapping| mapping.start < buffer.end && buffer.start < mapping.end)
-}
-
 /// Returns an empty string if the thread has exited, or this process may not trace it.
 fn read_process_file(thread_id: u32, name: &str) -> io::Result<String> {
     let mut bytes = Vec::with_capacity(1024);

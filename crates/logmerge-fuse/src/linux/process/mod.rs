@@ -5,7 +5,6 @@
 mod credentials;
 mod path_argument;
 mod progress;
-mod submission_queue;
 mod system_call;
 
 use std::io;
@@ -23,7 +22,6 @@ pub use self::progress::{
     ProgressProbe, Sleep, identify_sleep, is_suspended, list_all_threads, list_descendant_threads,
     wait_for_runnable_threads,
 };
-pub use self::submission_queue::QueuedReads;
 pub use self::system_call::{EndRelativeRange, ReadArguments, SystemCall, WriteArguments};
 
 /// Enough for `stat`, and for the innermost 64 frames, which is all that `stack` has.

@@ -19,7 +19,6 @@ const AIO_READ_OPCODES: [u16; 2] = [0, 7];
 const AIO_WRITE_OPCODES: [u16; 2] = [1, 8];
 const LOCK_COMMANDS: [i32; 6] =
     [libc::F_GETLK, libc::F_SETLK, libc::F_SETLKW, libc::F_OFD_GETLK, libc::F_OFD_SETLK, libc::F_OFD_SETLKW];
-const IORING_ENTER_REGISTERED_RING: u64 = 1 << 4;
 const APPEND_FLAGS: i32 = libc::RWF_APPEND | libc::RWF_NOAPPEND;
 
 #[derive(Clone, Copy)]
@@ -40,10 +39,7 @@ pub enum SystemCall {
     /// `fsync`, `fdatasync` or `close`.
     Flush,
     Sync,
-    EnterIoUring {
-        /// `None` for a registered ring, and for a program that may be a 32-bit one.
-        ring_descriptor: Option<u32>,
-    },
+    EnterIoUring,
     Other,
 }
 
@@ -70,9 +66,9 @@ pub struct WriteArguments {
 pub struct CallBuffers {
     /// Whether `address` and `count` describe an array of `iovec`, instead of a buffer.
     pub is_vectored: bool,
-    pub(super) address: u64,
-    pub(super) count: u64,
-    pub(super) pointer_bytes: u64,
+    address: u64,
+    count: u64,
+    pointer_bytes: u64,
 }
 
 #[derive(Clone, Copy)]
@@ -185,13 +181,7 @@ impl SystemCall {
                 Self::Lock(LockArguments { address: arguments[2] })
             }
             libc::SYS_sync => Self::Sync,
-            libc::SYS_io_uring_enter => {
-                let has_descriptor = arguments[3] & IORING_ENTER_REGISTERED_RING == 0;
-                let has_64_bit_stack = u32::try_from(stack_pointer).is_err();
-                Self::EnterIoUring {
-                    ring_descriptor: (has_descriptor && has_64_bit_stack).then_some(descriptor),
-                }
-            }
+            libc::SYS_io_uring_enter => Self::EnterIoUring,
             _ => Self::Other,
         }
     }
