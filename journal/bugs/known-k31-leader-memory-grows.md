@@ -24,4 +24,4 @@ and used jemalloc's sampling profiler. The leader's live heap in ten dumps, in M
 
 The log grows until each snapshot, and the ledger keeps at most 262,144 changes. Anonymous memory was between 39 and 49 MiB from minute 7 on.
 An unchanged release build beside it had 164 MiB in minute 10, 187 in minute 32 and 220 in minute 43, while the load rose: its main tree grew from 103,000 items to 374,000, and its locks from 10,800 ranges to 26,600.
-It stayed between 220 and 225 MiB from minute 39 to 47, which is too short to show a lasting level. Its heap was not profiled.
+It stayed between 220 and 227 MiB from minute 39 to 54, although the load kept rising. Its heap was not profiled.
