@@ -2,4 +2,4 @@
 
 A tester (a model) found it with `operator/shard-server-outlives-restore`. A mount listed 1 of 3,001 synced files, a synced append was lost, and calls hung.
 
-**Cause, fix and cost.** See [the account of all such nodes](nodes-outlive-restore.md). **Tests.** The script. With a lease of 4 s instead of 2 s, and only two of its eight restores, it failed in 2 of 3 runs without the fix. The simulated test asserts a new registration, and did not reproduce the wrong answers.
+**Cause, fix and cost.** See [the account of all such nodes](nodes-outlive-restore.md). **Tests.** The script. It fails in 3 of 3 runs at b1c06c7. The simulated test asserts a new registration, and did not reproduce the wrong answers.
