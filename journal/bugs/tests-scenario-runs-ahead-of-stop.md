@@ -4,8 +4,8 @@ A CI run failed in one scenario, whose name was not in the part of the output th
 its "stopped" mount committed a write and gave up its lock.
 
 **Cause.** `kill` returns at once, and every thread runs on until one has been scheduled to dequeue the signal. The cluster tests' fixture waited for that, and the scenarios' did not.
-That this also failed the CI run is a guess.
+[Another bug](history-forced-umount-keeps-batched-page.md) is the likelier cause of the failed CI run.
 
-**Wrong guesses.** Load alone (no other failure at load averages up to 290), the CI's environment and path, and interference from the expected failures.
+**Wrong guesses.** Load alone (no such failure at load averages up to 290), the CI's environment and path, and interference from the expected failures.
 
 **Fix.** `send_signal` in `fixture/processes.py` waits until the signal is dequeued. `scripts/test-scenarios` repeats its failures at the end of its output.

@@ -270,12 +270,12 @@ impl<S: StateMachine> Shared<S> {
 }
 
 impl<S: StateMachine> Leadership<S> {
-    /// Whether the configuration has another address for the store, and the store has not reported `address` to this process.
+    /// Whether `address` is neither in the configuration, nor reported by the store to this process.
     /// The disks may then be a restored copy, whose cluster map names the stores of the original cluster.
     pub fn is_store_address_unconfirmed(&self, store_id: StoreId, address: &str) -> Result<bool, NotLeader> {
         let shared = self.get_shared()?;
         let configured_store = shared.peers.transport.config().stores.get(store_id.0 as usize);
-        Ok(configured_store.is_some_and(|store| store.address != address)
+        Ok(configured_store.is_none_or(|store| store.address != address)
             && shared
                 .recovery
                 .store_addresses

@@ -11,6 +11,7 @@ use logmerge_runtime::HashSet;
 use procfs::process::{MemoryMap, Process, all_processes};
 use rustix::fs::{Advice, AtFlags, CWD, StatxFlags};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
+use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::OwnMount;
 use super::mount_paths::list_paths;
@@ -38,6 +39,7 @@ impl OwnMount {
                 inodes_with_descriptors.extend(self.evict_through_descriptors(&process, &pidfd));
             }
         }
+        drain_lru_batches();
         // Only a page table entry leads to a page of the other files. Each mapping is emptied before the next is filled.
         let mut mappings = Vec::new();
         for (process, _) in list_processes() {
@@ -75,6 +77,19 @@ impl OwnMount {
             rustix::fs::fadvise(descriptor, 0, None, Advice::DontNeed).ok().map(|()| inode.0)
         };
         list_paths(Path::new(&format!("/proc/{}/fd", process.pid))).filter_map(evict_file).collect()
+    }
+}
+
+/// Drains the LRU batches of every CPU, and pins the calling thread, so that `madvise` also drains the batches that it fills later.
+fn drain_lru_batches() {
+    let Ok(page) = memmap2::MmapMut::map_anon(1) else { return };
+    for cpu_index in (0..CpuSet::MAX_CPU).chain([sched_getcpu().min(CpuSet::MAX_CPU - 1)]) {
+        let mut cpus = CpuSet::new();
+        cpus.set(cpu_index);
+        if sched_setaffinity(None, &cpus).is_ok() {
+            // SAFETY: `MADV_COLD` changes no contents.
+            unsafe { libc::madvise(page.as_ptr().cast_mut().cast(), page.len(), libc::MADV_COLD) };
+        }
     }
 }
 
