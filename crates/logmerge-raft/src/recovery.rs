@@ -274,8 +274,7 @@ impl<S: StateMachine> Leadership<S> {
     /// The disks may then be a restored copy, whose cluster map names the stores of the original cluster.
     pub fn is_store_address_unconfirmed(&self, store_id: StoreId, address: &str) -> Result<bool, NotLeader> {
         let shared = self.get_shared()?;
-        let configured_store = shared.peers.transport.config().stores.get(store_id.0 as usize);
-        Ok(configured_store.is_none_or(|store| store.address != address)
+        Ok(!shared.peers.transport.is_configured_store_address(store_id.0 as usize, address)
             && shared
                 .recovery
                 .store_addresses

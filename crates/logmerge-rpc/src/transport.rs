@@ -42,14 +42,21 @@ struct TransportParts {
     refused_peers: RefusedPeers,
     /// By server index. Starts as `config.servers`.
     current_server_addresses: parking_lot::Mutex<Vec<String>>,
+    /// By store index, as last read from the configuration file.
+    configured_store_addresses: parking_lot::Mutex<Vec<String>>,
     /// By current server address, the flag that ends the connections to it.
     address_revocations: parking_lot::Mutex<HashMap<String, Arc<AtomicBool>>>,
     leader_index: AtomicUsize,
 }
 
+fn list_store_addresses(config: &ClusterConfig) -> Vec<String> {
+    config.stores.iter().map(|store| store.address.clone()).collect()
+}
+
 impl Transport {
     pub fn new(environment: Environment, config: Arc<ClusterConfig>, credentials: Credentials) -> Self {
         let current_server_addresses = config.servers.clone().into();
+        let configured_store_addresses = list_store_addresses(&config).into();
         let address_revocations =
             HashMap::from_iter(config.servers.iter().map(|address| (address.clone(), Arc::default()))).into();
         Self(Arc::new(TransportParts {
@@ -58,6 +65,7 @@ impl Transport {
             credentials: (credentials, Arc::default()).into(),
             refused_peers: RefusedPeers::default(),
             current_server_addresses,
+            configured_store_addresses,
             address_revocations,
             leader_index: AtomicUsize::new(0),
         }))
@@ -123,7 +131,15 @@ impl Transport {
             .map_or_else(|| address.to_owned(), |index| self.0.current_server_addresses.lock()[index].clone())
     }
 
-    /// Switches to the server addresses of `config`, and ends the connections to others. Returns whether any has changed.
+    pub fn is_configured_store_address(&self, store_index: usize, address: &str) -> bool {
+        self.0
+            .configured_store_addresses
+            .lock()
+            .get(store_index)
+            .is_some_and(|configured| configured == address)
+    }
+
+    /// Switches to the addresses of `config`, and ends the connections to other servers. Returns whether a server's has changed.
     pub fn update_server_addresses(&self, config: &ClusterConfig) -> Result<bool, ConfigError> {
         let mut addresses = self.0.current_server_addresses.lock();
         // A server that answered under two indexes would count twice toward a quorum.
@@ -138,6 +154,7 @@ impl Transport {
                 self.config().cluster_id
             )));
         }
+        *self.0.configured_store_addresses.lock() = list_store_addresses(config);
         let mut revocations = self.0.address_revocations.lock();
         for (old, new) in addresses.iter().zip(&config.servers).filter(|(old, new)| old != new) {
             revocations.remove(old).inspect(|is_revoked| is_revoked.store(true, Ordering::Relaxed));
