@@ -32,6 +32,8 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An idle descriptor that had lost a lock made other processes' mappings revert silently](clients-idle-lost-lock-reverts-other-mappings.md) | `clients/idle-lost-lock-reverts-other-mappings` |
 | [The guard of a lost change's inputs outlasts the session that lost it](clients-input-guard-never-expires.md) | `clients/input-guard-never-expires` |
 | [A thread that had lost an `io_uring` write could remove its input](clients-io-uring-unlink-after-lost-write.md) | `clients/io-uring-unlink-after-lost-write` |
+| [A mount process that was killed while it started never finished exiting](clients-killed-starting-mount-never-exits.md) | `clients/killed-starting-mount-never-exits` |
+| [An unmount waits for a stopped mount process although another namespace has the file system](clients-lazy-umount-of-stopped-mount-hangs.md) | `clients/lazy-umount-of-stopped-mount-hangs` |
 | [`link` published a file that had lost its writes, which corrupted a git repository](clients-link-publishes-truncated-git-object.md) | `clients/link-publishes-truncated-git-object` |
 | [A direct read on the writer's node sees part of a `writev`](clients-local-read-sees-partial-writev.md) | `clients/local-read-sees-partial-writev` |
 | [`F_GETLK` got a lock's holder fenced](clients-lock-query-fences-holder.md) | `clients/lock-query-fences-holder` |
@@ -49,12 +51,14 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [One `mv` between two bind mounts deleted synced sources whose copies a fence had lost](clients-mv-removes-sources-of-lost-copies.md) | `clients/mv-removes-sources-of-lost-copies` |
 | [One mapping slowed every direct read of its mount](clients-one-mapping-slows-all-direct-reads.md) | `clients/one-mapping-slows-all-direct-reads` |
 | [A reader's `open` on the writer's node exposed a part of a `writev`](clients-open-exposes-partial-writev.md) | `clients/open-exposes-partial-writev` |
+| [A lock that replaced another process's lost lock ended a descendant's guard](clients-other-lost-range-ends-descendant-guard.md) | `clients/other-lost-range-ends-descendant-guard` |
 | [An unrelated call ended the removal guard if `cp` and `rm` were in different sessions](clients-other-session-expires-removal-guard.md) | `clients/other-session-expires-removal-guard` |
 | [A `syncfs` in an unrelated session ended the guard of a lost change's inputs](clients-other-session-syncfs-ends-input-guard.md) | `clients/other-session-syncfs-ends-input-guard` |
 | [The overwrite guard refused files that another node had created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
 | [After a fence, a copy that replaced a refused `link` published a truncated file](clients-refused-link-publishes-lost-output.md) | `clients/refused-link-publishes-lost-output` |
+| [After a read-only remount, even a refused one, each change waits for its commit](clients-refused-remount-makes-changes-slow.md) | `clients/refused-remount-makes-changes-slow` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
 | [The removal guard refused files that the mount had created after the fence](clients-removal-guard-refuses-newer-files.md) | `clients/removal-guard-refuses-newer-files` |
 | [A process that had handled a refused removal got a second error from its next rename](clients-repeated-removal-is-followed-by-second-error.md) | `clients/repeated-removal-is-followed-by-second-error` |
@@ -67,18 +71,20 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A slow commit let a read see a part of a `writev`](clients-slow-commit-exposes-partial-writev.md) | `clients/slow-commit-exposes-partial-writev` |
 | [A paused mount corrupted a SQLite database that two nodes shared](clients-sqlite-corrupt-after-lost-lock.md) | `clients/sqlite-corrupt-after-lost-lock` |
 | [A fence undid an acknowledged SQLite transaction](clients-sqlite-loses-transaction-in-fence.md) | `clients/sqlite-loses-transaction-in-fence` |
+| [`syncfs(2)` and plain `sync` committed nothing on a `fuseblk` mount before Linux 6.18](clients-syncfs-commits-nothing-on-old-kernels.md) |  |
 | [`touch` ended the overwrite guard of a lost copy's input](clients-touch-ends-overwrite-guard.md) | `clients/touch-ends-overwrite-guard` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
 | [`umount` waited for the servers once the lease had expired, although another namespace had the file system](clients-umount-hangs-after-lease-expiry.md) | `clients/umount-hangs-after-lease-expiry` |
 | [`umount` waited for the servers although another namespace had the file system](clients-umount-hangs-without-leader.md) | `clients/umount-hangs-without-leader` |
 | [Unmounting a new bind mount or a namespace's copy commits nothing](clients-umount-of-copy-skips-commit.md) | `clients/umount-of-copy-skips-commit` |
 | [`umount` of a `_netdev` mount committed nothing while another namespace had the file system](clients-umount-of-netdev-mount-skips-commit.md) | `clients/umount-of-netdev-mount-skips-commit` |
+| [An unmount sent `IN_CLOSE_WRITE` for a name of 256 bytes to watches of the root](clients-umount-sends-false-inotify-event.md) | `clients/umount-sends-false-inotify-event` |
 | [`umount2(2)` committed nothing while only another namespace or a newer bind mount had the file system](clients-umount-system-call-skips-commit.md) | `clients/umount-system-call-skips-commit` |
 | [Some forms of `umount` committed nothing while another namespace had the file system](clients-umount-with-relative-path-skips-commit.md) | `clients/umount-with-relative-path-skips-commit` |
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
-| [A dead mount keeps the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
+| [A dead mount kept the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
 | [Dead clients kept the leadership alternating between two partitioned ones](consensus-dead-clients-keep-leadership-alternating.md) | `consensus/dead-clients-keep-leadership-alternating` |
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
 | [A leadership transfer that could not succeed fenced every mount](consensus-failed-transfer-fences-idle-mounts.md) | `consensus/failed-transfer-fences-idle-mounts` |
@@ -97,13 +103,14 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Two servers without store reports passed the leadership back and forth](consensus-leadership-alternates-without-store-reports.md) | `consensus/leadership-alternates-without-store-reports` |
 | [A mount that outlives the restore of a snapshot returns other files' bytes](consensus-mount-outlives-snapshot-restore.md) | `consensus/mount-outlives-snapshot-restore` |
 | [A mount whose large packets were dropped blocked the others after each fence](consensus-mtu-black-hole-blocks-others-repeatedly.md) | `consensus/mtu-black-hole-blocks-others-repeatedly` |
-| [The wait for a mount whose large packets are dropped can exceed 1.9 leases](consensus-mtu-black-hole-extends-wait.md) | `consensus/mtu-black-hole-extends-wait` |
+| [A store counted as reachable although only small packets passed](consensus-mtu-black-hole-extends-wait.md) | `consensus/mtu-black-hole-extends-wait` |
 | [After a restart of all servers, stores that could not connect to them refused every write](consensus-new-generation-blocks-stores-without-reports.md) | `consensus/new-generation-blocks-stores-without-reports` |
 | [A new leader fenced a mount that reached only the other servers](consensus-new-leader-fences-partitioned-mount.md) | `consensus/new-leader-fences-partitioned-mount` |
 | [A new leader that no client reached fenced every mount](consensus-new-leader-without-clients-fences-mounts.md) | `consensus/new-leader-without-clients-fences-mounts` |
 | [A server on a copy that lacked only a merge served an unreadable file system](consensus-old-disk-lacks-only-merge.md) | `consensus/old-disk-lacks-only-merge` |
 | [One follower's overwritten Raft segment destroyed committed data on every store](consensus-raft-log-hole-loses-commits.md) | `consensus/raft-log-hole-loses-commits` |
 | [A handover during the start of a reservation aborted the shard's host](consensus-reservation-assertion-aborts-shard-server.md) | `consensus/reservation-assertion-aborts-shard-server` |
+| [A short silence of most shard hosts could move the shards of some](consensus-short-silence-moves-shards.md) |  |
 | [Silent stores delayed a fenced mount's rejoin](consensus-silent-stores-delay-rejoin.md) | `consensus/silent-stores-delay-rejoin` |
 | [A fenced mount on a slow link never rejoined](consensus-slow-mount-never-rejoins.md) |  |
 | [On a slow uplink, a large commit record was sent again forever](consensus-slow-uplink-commit-never-finishes.md) |  |
@@ -119,6 +126,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [With two servers, replacing a disk needed a rollback](faults-two-servers-cannot-replace-disk.md) | `faults/two-servers-cannot-replace-disk` |
 | [Stores that reported but accepted no connection got healthy mounts fenced](faults-unreachable-stores-fence-mounts.md) | `faults/unreachable-stores-fence-mounts` |
 | [fgetxattr returned an old ACL after a remote change and its commit](history-fgetxattr-returns-old-acl.md) | `history/fgetxattr-returns-old-acl` |
+| [After `umount -f`, a page in another CPU's LRU batch kept old data](history-forced-umount-keeps-batched-page.md) | `history/forced-umount-keeps-batched-page` |
 | [After `umount -f`, mappings and `sendfile` return old data](history-forced-umount-keeps-old-data.md) | `history/forced-umount-keeps-old-data` |
 | [After `umount -f`, a page that is mapped twice keeps old data](history-forced-umount-keeps-shared-page.md) | `history/forced-umount-keeps-shared-page` |
 | [After `umount -f`, a mapping without a descriptor returned old data](history-forced-umount-keeps-unfaulted-pages.md) | `history/forced-umount-keeps-unfaulted-pages` |
@@ -174,6 +182,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An append never returned after a fence](locks-append-hangs-after-fence.md) | `locks/append-hangs-after-fence` |
 | [While one store's port was blocked, a lock holder without stores was never fenced](locks-blocked-store-port-prevents-fence.md) | `locks/blocked-store-port-prevents-fence` |
 | [The mount that applied forwarded appends missed them, and overwrote them](locks-delegate-reads-stale-log.md) | `locks/delegate-reads-stale-log` |
+| [With one store down, a file lock's holder that could not reach another had no deadline](locks-flock-holder-without-one-store.md) | `locks/flock-holder-without-one-store` |
 | [A holder of a file lock that reached no store was never fenced](locks-flock-holder-without-stores.md) | `locks/flock-holder-without-stores` |
 | [`F_GETLK` reported part of a lock](locks-getlk-reports-unmerged-range.md) | `locks/getlk-reports-unmerged-range` |
 | [A signal in `flock(LOCK_NB)` got a healthy mount fenced](locks-killed-trylock-fences-mount.md) | `locks/killed-trylock-fences-mount` |
@@ -213,23 +222,30 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [mkdir failed with ESTALE when another node moved a directory to its name](names-mkdir-race-estale.md) | `names/mkdir-race-estale` |
 | [The old name of a directory with submounts was found during its rename](names-old-name-found-during-rename.md) | `names/old-name-found-during-rename` |
 | [A previous owner took a file back after a remote chown](names-old-owner-sets-acl.md) | `names/old-owner-sets-acl` |
+| [An open directory gave `ESTALE` if its `open` had raced a local `rmdir`](names-open-directory-estale-after-local-rmdir.md) | `names/open-directory-estale-after-local-rmdir` |
 | [`open` passed the check of a mode that another node had replaced](names-open-uses-old-mode.md) | `names/open-uses-old-mode` |
 | [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
+| [On overlayfs, a copied file gave `ESTALE` after a mount with a cold cache](names-overlay-copied-file-estale-after-remount.md) | `names/overlay-copied-file-estale-after-remount` |
 | [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | `names/overlay-copy-up-clears-setid` |
 | [An overlayfs copy-up removed file capabilities](names-overlay-copy-up-removes-capabilities.md) | `names/overlay-copy-up-removes-capabilities` |
 | [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |
 | [On overlayfs, a link was unusable once another file had its first name](names-overlay-link-unusable-after-name-reuse.md) | `names/overlay-link-unusable-after-name-reuse` |
+| [On overlayfs, a link was unusable after a rename over another link](names-overlay-link-unusable-after-other-link-replaced.md) | `names/overlay-link-unusable-after-other-link-replaced` |
 | [On overlayfs, `ln a b; rm a` of a lower file made `b` unusable](names-overlay-link-unusable-after-whiteout.md) | `names/overlay-link-unusable-after-whiteout` |
 | [On overlayfs, a link is unusable while the file is open without its first name](names-overlay-link-unusable.md) | `names/overlay-link-unusable` |
 | [An open lower file with two links was deleted after its copy-up](names-overlay-linked-open-file-deleted-after-copy-up.md) | `names/overlay-linked-open-file-deleted-after-copy-up` |
 | [With `metacopy=on`, a removed file was deleted while it was open](names-overlay-metacopy-removed-file-estale.md) | `names/overlay-metacopy-removed-file-estale` |
+| [With `metacopy=on`, `fstat` of an open, removed file gave `ESTALE`](names-overlay-metacopy-unwritten-file-estale.md) | `names/overlay-metacopy-unwritten-file-estale` |
 | [On overlayfs, a truncation from a user namespace kept the set-id bits](names-overlay-namespace-truncate-keeps-setid.md) | `names/overlay-namespace-truncate-keeps-setid` |
 | [On overlayfs, a file that was opened before its copy-up was deleted while open](names-overlay-open-file-deleted-after-copy-up.md) | `names/overlay-open-file-deleted-after-copy-up` |
+| [An overlay whose lower layer alone is on a user's mount can lose access to copied files](names-overlay-origin-estale-without-root.md) | `names/overlay-origin-estale-without-root` |
+| [On overlayfs, a rename over one of two equally named `O_TMPFILE` files fails](names-overlay-rename-over-equally-named-tmpfile-estale.md) | `names/overlay-rename-over-equally-named-tmpfile-estale` |
 | [On overlayfs, a rename over a link fails once another file has its first name](names-overlay-rename-over-link-estale.md) | `names/overlay-rename-over-link-estale` |
+| [On overlayfs, a rename over a file from `O_TMPFILE` failed with `EINVAL`](names-overlay-rename-over-open-tmpfile-einval.md) | `names/overlay-rename-over-open-tmpfile-einval` |
 | [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | `names/overlay-sticky-directory-eperm` |
 | [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
 | [On overlayfs, setgid without group execute permission survived a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
-| [On a read-only mount, `getcwd` returns a temporary name during a remote exchange](names-read-only-exchange-has-temporary-name.md) | `names/read-only-exchange-has-temporary-name` |
+| [On a read-only mount, `getcwd` returned a temporary name during a remote exchange](names-read-only-exchange-has-temporary-name.md) | `names/read-only-exchange-has-temporary-name` |
 | [Another node's exchange with a directory without submounts detached a submount](names-remote-exchange-detaches-submount.md) | `names/remote-exchange-detaches-submount` |
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
 | [A mount that had had an overlayfs upper layer kept the space of removed files](names-removed-file-keeps-space-with-overlay.md) | `names/removed-file-keeps-space-with-overlay` |
@@ -274,6 +290,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a server had moved, a shard server that started never caught up](operator-moved-server-blocks-new-shard-server.md) | `operator/moved-server-blocks-new-shard-server` |
 | [After a server had moved, every store was down](operator-moved-server-keeps-old-connections.md) | `operator/moved-server-keeps-old-connections` |
 | [An idle client probed the stores of an old cluster map](operator-moved-store-reported-unreachable.md) | `operator/moved-store-reported-unreachable` |
+| [A new leader did not contact stores that had moved](operator-moved-stores-block-commits-after-failover.md) | `operator/moved-stores-block-commits-after-failover` |
 | [The cluster never became healthy after `discard-lost-metadata`](operator-never-healthy-after-discard.md) | `operator/never-healthy-after-discard` |
 | [An election hid that the servers ran on old disk copies](operator-old-server-disks-undetected-after-election.md) | `operator/old-server-disks-undetected-after-election` |
 | [`recover` did not see stores that had been added](operator-recover-ignores-added-stores.md) | `operator/recover-ignores-added-stores` |
