@@ -4,6 +4,6 @@ Script and test: `clients/touch-ends-overwrite-guard`. A tester (a model) report
 
 **Cause.** A file counted as [newer than the fence](clients-append-ends-overwrite-guard.md) by its atime and ctime, and `touch` sets both.
 
-**Fix.** A file that any session of the mount had opened for reading before the last fence is old, whatever its times (`RecentReads::was_read_before_fence`).
+**Fix.** A file that any session of the mount had opened for reading before a fence is older than that fence, whatever its times (`RecentReads::get_first_fence_time`).
 
 **Cost.** A copy of the inode numbers of the last 131,072 opens at most.

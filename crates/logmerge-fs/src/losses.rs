@@ -298,7 +298,7 @@ impl LossTracker {
         self.may_have_losses.store(true, Ordering::Release);
         let (mut history, mut input_count) = (self.history.lock(), 0);
         *self.last_fence_time.lock() = Some(latest_time);
-        self.recent_reads.lock().record_fence();
+        self.recent_reads.lock().record_fence(latest_time);
         for changes in history.iter_mut().rev().filter(|changes| changes.is_lost()) {
             if changes.loss_time.is_none() && changes.failed_writeback.is_none() {
                 changes.loss_time = Some(latest_time);
@@ -629,7 +629,9 @@ impl LossTracker {
         let Some(process) = self.identify_after_loss(caller) else { return Ok(()) };
         let (creation_time, inode) = (inode.value.atime.min(inode.value.ctime), inode.number);
         // `touch` makes an old file look new.
-        let (is_old_file, mut is_refused) = (self.recent_reads.lock().was_read_before_fence(inode), false);
+        let first_fence_time = self.recent_reads.lock().get_first_fence_time(inode);
+        let creation_time = first_fence_time.map_or(creation_time, |time| time.min(creation_time));
+        let mut is_refused = false;
         let is_fenced =
             |changes: &&mut TransactionChanges| changes.is_lost() && changes.failed_writeback.is_none();
         for changes in self.lock_history().iter_mut().filter(is_fenced) {
@@ -638,7 +640,7 @@ impl LossTracker {
                 is_refused = true;
             }
             if changes.later_files.contains(&inode)
-                || !is_old_file && changes.loss_time.is_some_and(|time| creation_time > time)
+                || changes.loss_time.is_some_and(|time| creation_time > time)
             {
                 continue;
             }

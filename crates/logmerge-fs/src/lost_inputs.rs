@@ -4,7 +4,7 @@
 //! rename or link was lost.
 //! Each has its own timeout, which only a refused call on that file starts. So no call on a file that is no input ends its guard.
 
-use logmerge_format::InodeNumber;
+use logmerge_format::{InodeNumber, Timestamp};
 use logmerge_runtime::{HashMap, HashSet};
 use tokio::time::{Duration, Instant};
 
@@ -21,8 +21,8 @@ const MAX_GENERATION_READS: usize = 1 << 16;
 pub(crate) struct RecentReads {
     current: HashSet<(u32, InodeNumber)>,
     previous: HashSet<(u32, InodeNumber)>,
-    /// The inodes that both had at the last fence.
-    inodes_before_fence: HashSet<InodeNumber>,
+    /// For the inodes that both had at the last fence.
+    first_fence_times: HashMap<InodeNumber, Timestamp>,
 }
 
 impl RecentReads {
@@ -33,13 +33,15 @@ impl RecentReads {
         self.current.insert((session_id, inode));
     }
 
-    pub fn record_fence(&mut self) {
-        self.inodes_before_fence =
-            self.previous.iter().chain(&self.current).map(|(_, inode)| *inode).collect();
+    pub fn record_fence(&mut self, time: Timestamp) {
+        let inodes = self.previous.iter().chain(&self.current).map(|(_, inode)| *inode);
+        self.first_fence_times =
+            inodes.map(|inode| (inode, self.get_first_fence_time(inode).unwrap_or(time))).collect();
     }
 
-    pub fn was_read_before_fence(&self, inode: InodeNumber) -> bool {
-        self.inodes_before_fence.contains(&inode)
+    /// The time of the first fence that followed an open of `inode`.
+    pub fn get_first_fence_time(&self, inode: InodeNumber) -> Option<Timestamp> {
+        self.first_fence_times.get(&inode).copied()
     }
 }
 
