@@ -74,10 +74,12 @@ impl KernelNames {
             return self.lookup_directory_handle(caller, inode).await;
         }
         // overlayfs would keep the disconnected dentry as the origin of a copy, and from Linux 6.16 its revalidation fails without a
-        // request. It accepts a stale origin. Only root can read the stack.
-        let stack = KernelFunctions::read_lookup_stack(caller.caller().id).await;
-        if stack.map_or(self.attributes.has_upper_layer(), |stack| stack.contains_any(&[" ovl_lookup"])) {
-            return Err(Error::from_errno(libc::ENOENT));
+        // request. It accepts a stale origin, but then takes the links of a file for separate files. Only root can read the stack.
+        if attributes.link_count == 1 {
+            let stack = KernelFunctions::read_lookup_stack(caller.caller().id).await;
+            if stack.map_or(self.attributes.has_upper_layer(), |stack| stack.contains_any(&[" ovl_lookup"])) {
+                return Err(Error::from_errno(libc::ENOENT));
+            }
         }
         self.retained_inodes.retain_if_fifo(caller, &attributes).await;
         self.attributes.read_attributes(caller, inode, AttributeUse::Lookup).await
