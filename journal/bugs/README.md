@@ -63,6 +63,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The removal guard refused files that the mount had created after the fence](clients-removal-guard-refuses-newer-files.md) | `clients/removal-guard-refuses-newer-files` |
 | [A process that had handled a refused removal got a second error from its next rename](clients-repeated-removal-is-followed-by-second-error.md) | `clients/repeated-removal-is-followed-by-second-error` |
 | [After a fence, a directory failed to open although its repeated rename had succeeded](clients-repeated-rename-fails-directory-open.md) | `clients/repeated-rename-fails-directory-open` |
+| [A second fence made the first one's guard refuse newer files](clients-second-fence-guards-newer-files.md) | `clients/second-fence-guards-newer-files` |
 | [A weaker or unrelated lock ended the guard of a lock holder's child](clients-shared-lock-ends-descendant-guard.md) | `clients/shared-lock-ends-descendant-guard` |
 | [After a fence, `shutil.move` of an intact file hid the refused rename](clients-shutil-move-of-intact-file-ends-guard.md) | `clients/shutil-move-of-intact-file-ends-guard` |
 | [After a fence, `shutil.move` copied a truncated output that another process had written](clients-shutil-move-publishes-lost-directory-of-child.md) | `clients/shutil-move-publishes-lost-directory-of-child` |
@@ -83,6 +84,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Some forms of `umount` committed nothing while another namespace had the file system](clients-umount-with-relative-path-skips-commit.md) | `clients/umount-with-relative-path-skips-commit` |
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
+| [The watchdog mapped a library from its own mount, so every unmount failed with `EBUSY`](clients-watchdog-loads-library-from-own-mount.md) | `clients/watchdog-loads-library-from-own-mount` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
 | [A dead mount kept the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
 | [Dead clients kept the leadership alternating between two partitioned ones](consensus-dead-clients-keep-leadership-alternating.md) | `consensus/dead-clients-keep-leadership-alternating` |
@@ -208,6 +210,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
 | [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
 | [The first check through a descriptor uses an old mode, on an inode that its mount cannot refresh](names-fchdir-uses-old-mode.md) | `names/fchdir-uses-old-mode` |
+| [A user's mount resolves no uncached file handle once it has had an upper layer](names-file-handle-estale-after-overlay.md) | `names/file-handle-estale-after-overlay` |
 | [`open_by_handle_at` gave `ESTALE` for a file that exists](names-file-handle-stale-after-rename.md) | `names/file-handle-stale-after-rename` |
 | [`getcwd` was old after a rename that had won a race](names-getcwd-old-after-lost-rename-race.md) | `names/getcwd-old-after-lost-rename-race` |
 | [`getcwd` returns the old name after another node has listed the new one](names-getcwd-old-after-other-node-saw-rename.md) | `names/getcwd-old-after-other-node-saw-rename` |
@@ -226,9 +229,11 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [`open` passed the check of a mode that another node had replaced](names-open-uses-old-mode.md) | `names/open-uses-old-mode` |
 | [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
 | [On overlayfs, a copied file gave `ESTALE` after a mount with a cold cache](names-overlay-copied-file-estale-after-remount.md) | `names/overlay-copied-file-estale-after-remount` |
+| [On overlayfs, a copy's inode number changes after a mount with a cold cache](names-overlay-copy-changes-inode-number.md) | `names/overlay-copy-changes-inode-number` |
 | [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | `names/overlay-copy-up-clears-setid` |
 | [An overlayfs copy-up removed file capabilities](names-overlay-copy-up-removes-capabilities.md) | `names/overlay-copy-up-removes-capabilities` |
 | [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |
+| [With `index=on`, overlayfs took two links for two files, and undid a synced write](names-overlay-index-loses-synced-write.md) | `names/overlay-index-loses-synced-write` |
 | [On overlayfs, a link was unusable once another file had its first name](names-overlay-link-unusable-after-name-reuse.md) | `names/overlay-link-unusable-after-name-reuse` |
 | [On overlayfs, a link was unusable after a rename over another link](names-overlay-link-unusable-after-other-link-replaced.md) | `names/overlay-link-unusable-after-other-link-replaced` |
 | [On overlayfs, `ln a b; rm a` of a lower file made `b` unusable](names-overlay-link-unusable-after-whiteout.md) | `names/overlay-link-unusable-after-whiteout` |
@@ -243,6 +248,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [On overlayfs, a rename over a link fails once another file has its first name](names-overlay-rename-over-link-estale.md) | `names/overlay-rename-over-link-estale` |
 | [On overlayfs, a rename over a file from `O_TMPFILE` failed with `EINVAL`](names-overlay-rename-over-open-tmpfile-einval.md) | `names/overlay-rename-over-open-tmpfile-einval` |
 | [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | `names/overlay-sticky-directory-eperm` |
+| [A rename over an `O_TMPFILE` file fails if it replaced a whiteout, or its directory is gone](names-overlay-tmpfile-over-whiteout-estale.md) | `names/overlay-tmpfile-over-whiteout-estale` |
 | [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
 | [On overlayfs, setgid without group execute permission survived a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
 | [On a read-only mount, `getcwd` returned a temporary name during a remote exchange](names-read-only-exchange-has-temporary-name.md) | `names/read-only-exchange-has-temporary-name` |

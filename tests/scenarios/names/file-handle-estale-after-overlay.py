@@ -27,11 +27,15 @@ def run_test(binary, directory, is_control):
     remote, local = cluster.mounts[0], directory / "local"
     local.mkdir()
     prefix = ["setpriv", "--bounding-set=-sys_ptrace"]
-    subprocess.Popen([*prefix, binary, "mount", "--config", cluster.config_path, local], stderr=subprocess.DEVNULL)
+    subprocess.Popen(
+        [*prefix, binary, "mount", "--config", cluster.config_path, local], stderr=subprocess.DEVNULL
+    )
     require(wait_until(lambda: is_mount_point(local), 30), "the mount did not appear")
     write_file(remote / "file", b"data")
     handle = ctypes.create_string_buffer((128).to_bytes(4, sys.byteorder), 136)
-    check_result(libc.name_to_handle_at(-100, bytes(remote / "file"), handle, ctypes.byref(ctypes.c_int()), 0))
+    check_result(
+        libc.name_to_handle_at(-100, bytes(remote / "file"), handle, ctypes.byref(ctypes.c_int()), 0)
+    )
     for name in ("lower", "upper", "work", "merged"):
         (local / name).mkdir()
     if not is_control:

@@ -3,7 +3,7 @@
 Usage: SCRIPT LOGMERGE_BINARY [--control] [--same-node] [--hide-stacks] [--local-upper] [--local-lower] [--options=OVERLAY_OPTIONS]
 The second overlay mount is on another node, or with --same-node on the first after a remount of logmerge.
 --control looks the lower file up first, so that the kernel has a connected dentry of it.
-With --hide-stacks the mounts cannot read their callers' kernel stacks, like those of users other than root.
+With --link the lower file has two links. With --hide-stacks the mounts cannot read their callers' kernel stacks, like those of users other than root.
 """
 
 import os
@@ -36,8 +36,11 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     for name in ("lower", "upper", "work"):
         get_layer(name).mkdir()
     write_file(get_layer("lower") / "config", b"old\n")
+    if "--link" in sys.argv:
+        os.link(get_layer("lower") / "config", get_layer("lower") / "link")
     mount_overlay()
     run_shell(f"echo new >> {merged}/config")
+    old_number = (merged / "config").stat().st_ino
     run_command("umount", merged)
     if "--same-node" in sys.argv:
         run_command(binary, "cluster", "down", cluster.directory)
@@ -47,6 +50,10 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     if is_control:
         os.stat(get_layer("lower") / "config")
     mount_overlay()
+    if "--inode-number" in sys.argv:
+        new_number = (merged / "config").stat().st_ino
+        print(f"expected: st_ino={old_number}\nactual:   st_ino={new_number}")
+        return new_number != old_number
     results = [run_shell(f"cd {merged} && {command} config") for command in ("cat", "cat", "ls", "rm")]
     print("expected: every command succeeds\nactual:", *results, sep="\n  ")
     return any(exit_status for exit_status, _ in results)

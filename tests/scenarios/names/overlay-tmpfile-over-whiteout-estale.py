@@ -30,7 +30,9 @@ def run_test(binary, directory, is_control):
         os.mkdir(name)
     if not is_control:
         write_file("lower/config")
-    check_result(libc.mount(b"overlay", b"merged", b"overlay", 0, b"lowerdir=lower,upperdir=upper,workdir=work"))
+    check_result(
+        libc.mount(b"overlay", b"merged", b"overlay", 0, b"lowerdir=lower,upperdir=upper,workdir=work")
+    )
     os.chdir("merged")
     get_result(os.unlink, "config")
     publish_file(".", "config")
