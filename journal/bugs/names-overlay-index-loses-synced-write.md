@@ -6,5 +6,5 @@ A tester (a model) found it with `names/overlay-index-loses-synced-write`, in [t
 
 **Fix.** The mount refuses the handle only of a file with one link. **Test.** The script.
 
-**Cost, open.** The copy of a file with several links gives `ESTALE` again from Linux 6.16: `names/overlay-linked-copy-estale-after-remount`, an expected failure. A file has no reference to its names, so the mount cannot
+**Cost, open.** With `index=on`, the copy of a file with several links gives `ESTALE` again from Linux 6.16: `names/overlay-linked-copy-estale-after-remount`, an expected failure. A file has no reference to its names, so the mount cannot
 give the kernel a connected dentry first.
