@@ -1,7 +1,70 @@
 # What the correctness fixes cost
 
 This is every run behind [Current build](../docs/performance.md#current-build), which has the commands. None was discarded. b1c06c7 precedes the fixes in `bugs/`.
-The manual has the series of 72851ee, which replaced those of e3a899d and 868b5c9. The fixes after 72851ee were not measured.
+The manual has the series of f96d6fa, which replaced those of 72851ee, e3a899d and 868b5c9. The fixes after f96d6fa were not measured.
+
+## Series of f96d6fa
+
+The method and the type of machine are those of [the series of 72851ee](#series-of-72851ee), on Linux 6.18.44. [A loop with `sync -f`](#the-program-for-sync--f) ran last in each round, by default and then with `--legacy-kernel`.
+Before the first round, f96d6fa ran `private` for 2 s on two mounts, with `--no-loop-device` and with bind mounts, to check the script. A build's round took 127 to 137 s.
+Steal time, summed over the cores, was 53.4, 6.3 and 4.6 s for b1c06c7, and 15.4, 1.6 and 11.7 s for f96d6fa: at most 1.3% of the CPU time.
+It was about 7% in the first `churn` of b1c06c7, 2 to 3% in that round's other four file workloads with default mounts, and 2% in the first `shared-directory` of f96d6fa.
+
+**Every run of both builds finished, with no wrong answer and no error.**
+
+| 24 mounts, runs 1; 2; 3 | f96d6fa | b1c06c7 |
+|---|---|---|
+| `private`, files/s | 6,866; 7,493; 7,066 | 22,565; 25,514; 25,419 |
+| `private` with `--no-loop-device`, files/s | 964; 1,110; 1,004 | 33,725; 33,824; 34,840 |
+| `private` with a bind mount of each mount, files/s | 918; 1,064; 999 | 26,027; 25,683; 26,105 |
+| `churn`, files/s | 3,350; 3,575; 3,442 | 5,552; 7,223; 7,375 |
+| `shared-directory`, files/s | 2,355; 2,663; 2,569 | 3,315; 4,093; 3,977 |
+| `pipeline`, files/s | 2,765; 3,025; 2,844 | 5,143; 5,628; 5,506 |
+| `fsync`, files/s | 2,403; 2,508; 2,426 | 4,445; 4,776; 4,648 |
+| `append`, records/s | 342; 387; 351 | 11,619; 14,185; 13,409 |
+| Snakemake replay, calls/s | 49,674; 52,221; 48,842 | 119,277; 125,805; 119,837 |
+| First lookup p99 in `churn`, ms | 12.6; 10.3; 10.6 | 17.2; 12.5; 17.3 |
+| First lookup p99 in `shared-directory`, ms | 9.2; 7.1; 7.6 | 8.7; 6.2; 6.2 |
+| First lookup p99 in `pipeline`, ms | 26.3; 30.4; 28.0 | 26.1; 21.6; 23.9 |
+
+| One mount, runs 1; 2; 3 | f96d6fa | b1c06c7 |
+|---|---|---|
+| Repeated `stat` of a path of five components, µs | 273.56; 236.74; 245.67 | 3.66; 3.59; 3.57 |
+| Cached sequential 4 KiB read, µs | 26.37; 22.09; 23.77 | 1.42; 1.36; 1.49 |
+| Cached random 4 KiB read, µs | 27.45; 22.84; 25.84 | 1.56; 1.44; 1.51 |
+| Cached sequential 128 KiB reads, MiB/s | 2,925; 3,069; 3,064 | 5,590; 6,387; 5,814 |
+| Sequential write of 256 MiB with `fsync`, MiB/s | 411; 472; 440 | 437; 485; 463 |
+| Create a 1 KiB file and run `sync -f`, files/s | 154; 182; 180 | 227; 252; 264 |
+| The same with `--legacy-kernel`, files/s | 163; 183; 177 | 256; 251; 250 |
+
+| `churn --observers` on 100 mounts, runs 1; 2; 3 | f96d6fa | b1c06c7 |
+|---|---|---|
+| Files/s | 7,135; 8,324; 6,858 | 17,610; 17,926; 18,767 |
+| First lookup p99, ms | 147.8; 135.3; 147.8 | 133.7; 131.1; 123.7 |
+| Longest operation, ms | 1,653; 1,728; 1,795 | 763; 768; 537 |
+
+| Largest `max_ms` in `latencies`, runs 1; 2; 3 | f96d6fa | b1c06c7 |
+|---|---|---|
+| `private` | 39; 32; 31 | 90; 85; 80 |
+| `private` with `--no-loop-device` | 34; 26; 29 | 115; 99; 109 |
+| `private` with a bind mount of each mount | 31; 28; 29 | 99; 98; 98 |
+| `churn` | 34; 117; 37 | 60; 39; 106 |
+| `shared-directory` | 71; 90; 91 | 58; 49; 59 |
+| `pipeline` | 885; 830; 654 | 287; 292; 308 |
+| `fsync` | 21; 18; 19 | 15; 9; 10 |
+| `append` | 220; 196; 220 | 60; 39; 48 |
+| Snakemake replay | 40; 99; 99 | 39; 38; 39 |
+| `churn --observers` | 2,919; 2,416; 1,795 | 1,057; 864; 742 |
+
+"Longest operation" omits `first_lookup_queued`. It was a `publish` in the first and third runs of b1c06c7, and a `submit` in the other four.
+
+- Default rates on 24 mounts are 35 to 72% below those of b1c06c7, and that of `append` 97%.
+- Those medians are 3 to 10% below those of 72851ee, except that of `append`, which is 6% higher. The medians of the unchanged b1c06c7 moved by -4 to +2%.
+  `churn` fell by 8% and `pipeline` by 10%, while b1c06c7 moved by 1%. The ranges of the two series overlap and their machines differ, so a further cost is possible but not shown.
+- **`churn --observers` has not recovered.** Its rate is 0.40 of that of b1c06c7, against 0.42 at 72851ee, and its longest operation took 1.7 to 1.8 s. The cause was not investigated.
+- The loop with `sync -f` is 29% slower than at b1c06c7, with or without `--legacy-kernel`. No earlier series has it, so the fix that costs this is unknown. Neither row measures [the commit through the loop device](unmount.md#syncfs-before-linux-618),
+  which only kernels before 6.18 use.
+- The first lookup p99 in `churn` is lower than that of b1c06c7, whose median rose from 11.3 to 17.2 ms between the series. This shows no gain.
 
 ## Series of 72851ee
 
@@ -226,4 +289,25 @@ seconds = measure_cached_reads(range(0, size, 4096)[:10_000], 4096)
 print(f"sequential4k={seconds * 100:.2f}us", end=" ", flush=True)
 seconds = measure_cached_reads([generator.randrange(0, size, 4096) for _ in range(10_000)], 4096)
 print(f"random4k={seconds * 100:.2f}us", end="")
+```
+
+## The program for `sync -f`
+
+Its argument is `DIR/mnt` of a cluster with two mounts, started with or without `--mount-option=--legacy-kernel`. One mount writes, and the other checks every file after the timed interval.
+
+```python
+import random, subprocess, sys, time
+from pathlib import Path
+
+root, generator, contents = Path(sys.argv[1]), random.Random(1), []
+start = time.perf_counter()
+while time.perf_counter() - start < 5:
+    path = root / "0" / str(len(contents))
+    contents.append(generator.randbytes(1024))
+    path.write_bytes(contents[-1])
+    subprocess.run(["sync", "-f", path], check=True)
+rate = len(contents) / (time.perf_counter() - start)
+for index, data in enumerate(contents):
+    assert (root / "1" / str(index)).read_bytes() == data
+print(f"{rate:.0f} files/s", end="")
 ```
