@@ -1,10 +1,10 @@
-# A dead mount kept the leadership alternating among three partitioned ones
+# A dead mount keeps the leadership alternating among three partitioned ones
 
-A tester (a model) found it with `consensus/dead-client-and-partitions-keep-leadership-alternating`: 20 transfers in 26 leases, against 3 or 4 without the dead mount.
-It was a regression of [the fix that keeps such mounts from being fenced](consensus-new-leader-fences-partitioned-mount.md).
+Script: `consensus/dead-client-and-partitions-keep-leadership-alternating`, an expected failure. Found by a tester (a model): 20 transfers in 26 leases, against 3 or 4 without the dead mount.
 
-**Cause.** The dead client never reports, so a new leader restarted the leases of those that do, as long as its `TransferLimiter` permitted a transfer. After 1.25 leases they outnumbered the connected clients, and that transfer did not count against the limiter.
+**Open.** It is a regression of [the fix that keeps such mounts from being fenced](consensus-new-leader-fences-partitioned-mount.md), which is kept because the fences lost data.
 
-**Fix.** Every transfer counts. The script then had 3.
+**Cause.** The dead client never reports, so a new leader restarts the leases of those that do, as long as its `TransferLimiter` permits a transfer. After 1.25 leases they outnumber the connected clients, and that transfer does not count against the limiter.
 
-**Test.** The script. **Cost.** If no server reaches all clients, the awaited ones are fenced after one transfer by each server, as they are without a dead client.
+**Failed attempt.** With every transfer counted, the script had 3 or 4. But a server that led again within five leases then fenced the majority that could not reach it, and lost their writes.
+A tester showed that with `consensus/returning-leader-fences-most-mounts`, which passes since the change was undone. By the code, that server's next return still has this effect.

@@ -11,6 +11,8 @@ Testers (models) found four forms. They remained from [the repeated waits](conse
 
 **Cause.** A handshake fits in small packets. So the leader's probes succeeded, and each reconnection of a client cleared `RpcClient::is_down`.
 
-**Fix.** `exchange_padded_ping` sends 9 KiB in each direction. Every probe of a store by a server includes it, and so does a connection to a store after one has timed out.
+**Fix.** `exchange_padded_ping` sends 9 KiB. A server's probe of a store does so in each direction. A client that has written to a store does so toward it, on each connection after a timeout.
 
-**Tests.** The scripts. **Cost.** 18 KiB for each store in half a lease at the leader, and for each such reconnection. The wire protocol changes.
+**Regression.** At first every client required both directions. A tester showed that one timeout then ended the use of a path that still served it: `consensus/padded-ping-stops-commits` and `consensus/padded-ping-stops-reading-mount`.
+
+**Tests.** The scripts. **Cost.** 18 KiB for each store in half a lease at the leader, and 9 KiB for each such reconnection. The wire protocol changes.

@@ -11,7 +11,7 @@ The case without a waiter has [its own entry](known-k16-slow-rotation-fences-una
 From then on a mount commits each change before it returns, and every client has no commit interval. That ends at the first renewal under new credentials, or after an hour.
 
 **Two mistakes in the fix,** found by a tester (a model). It did not wait for a client that was reconnecting (`operator/rotation-skips-reconnecting-mount`), and a command that could not write its files had already
-slowed every mount (`operator/failed-rotation-slows-mounts`). It now waits for every registered client, and writes the files under temporary names first.
+slowed every mount (`operator/failed-rotation-slows-mounts`). It now waits for every registered client, and makes a trial write first. Keeping those files during the wait left them behind after Ctrl-C (`operator/interrupted-rotation-leaves-key-files`).
 
 **Limits.** The fence still takes file locks, unwritten stores through a mapping, and a library client's latest changes. If no leader accepts the old credentials, the command warns and rotates without the announcement.
 

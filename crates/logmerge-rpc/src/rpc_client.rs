@@ -60,6 +60,7 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
             service,
             state: watch::Sender::new(PeerState::Idle),
             is_down: AtomicBool::new(false),
+            has_large_requests: AtomicBool::new(false),
         };
         Self { peer: Arc::new(peer), task: Arc::default(), request_type: PhantomData }
     }
@@ -71,6 +72,11 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
     /// Whether the last attempt to reach the peer failed. Only a request makes another attempt.
     pub fn is_down(&self) -> bool {
         self.peer.is_down.load(Ordering::Relaxed)
+    }
+
+    /// From now on, a peer that has timed out stays down until a large message reaches it.
+    pub fn require_large_requests(&self) {
+        self.peer.has_large_requests.store(true, Ordering::Relaxed);
     }
 
     /// Sends `request` once.
@@ -137,14 +143,15 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
 async fn exchange_padded_ping<Response: DeserializeOwned>(
     sender: &Sender<Envelope<()>>,
     receiver: &mut Receiver<Envelope<Response>>,
+    needs_padded_answer: bool,
     timeout: Duration,
 ) -> Result<(), RpcError> {
-    sender.send(&Envelope::create_padded_ping())?;
+    sender.send(&Envelope::create_padded_ping(true, needs_padded_answer))?;
     let create_error =
         |_| RpcError::TimedOut(format!("no answer to a large ping; check the MTU (timeout={timeout:?})"));
     while !matches!(
         tokio::time::timeout(timeout, receiver.receive()).await.map_err(create_error)??,
-        Envelope::PaddedPing(_)
+        Envelope::PaddedPing { .. }
     ) {}
     Ok(())
 }
@@ -158,7 +165,7 @@ impl Transport {
         timeout: Duration,
     ) -> Result<(), RpcError> {
         let (sender, mut receiver) = self.connect_with_timeout(address, service, timeout).await?;
-        exchange_padded_ping::<()>(&sender, &mut receiver, timeout).await
+        exchange_padded_ping::<()>(&sender, &mut receiver, true, timeout).await
     }
 }
 
@@ -216,6 +223,7 @@ struct Peer<Response> {
     max_silent_intervals: u32,
     state: watch::Sender<PeerState<Response>>,
     is_down: AtomicBool,
+    has_large_requests: AtomicBool,
 }
 
 impl<Response> Peer<Response> {
@@ -255,9 +263,9 @@ impl<Response: DeserializeOwned> Peer<Response> {
 
     /// Connects, delivers responses until the connection ends, and fails the remaining requests.
     async fn run_connection(&self, previous_error: Option<RpcError>, has_answered: &mut bool) -> RpcError {
-        // A path that drops only large packets passes the handshake, and must not make the store seem reachable again.
-        let needs_padded_ping =
-            matches!((self.service, &previous_error), (Service::Store(_), Some(RpcError::TimedOut(_))));
+        // A path that drops only large packets passes the handshake, and must not make the peer seem reachable again.
+        let needs_padded_ping = self.has_large_requests.load(Ordering::Relaxed)
+            && matches!(previous_error, Some(RpcError::TimedOut(_)));
         // Requests to a peer that was down wait for one probe interval, not for the handshake timeout.
         let fail_waiting_requests = async {
             sleep(self.probe_interval).await;
@@ -271,7 +279,7 @@ impl<Response: DeserializeOwned> Peer<Response> {
             let (sender, mut receiver) =
                 self.transport.connect_with_timeout(&self.address, self.service, timeout).await?;
             if needs_padded_ping {
-                exchange_padded_ping(&sender, &mut receiver, timeout)
+                exchange_padded_ping(&sender, &mut receiver, false, timeout)
                     .await
                     .map_err(|error| error.add_peer_address(&self.address))?;
             }
@@ -321,7 +329,7 @@ impl<Response: DeserializeOwned> Peer<Response> {
                 biased;
                 received = receiver.receive() => {
                     match received {
-                        Ok(Envelope::Ping | Envelope::PaddedPing(_)) => {}
+                        Ok(Envelope::Ping | Envelope::PaddedPing { .. }) => {}
                         Ok(Envelope::Call { request_id, body }) => {
                             *has_answered = true;
                             let waiter = connection.waiters.lock().remove(&request_id);

@@ -17,13 +17,16 @@ pub(crate) enum Envelope<T> {
         body: T,
     },
     /// Answered by `PaddedPing`.
-    PaddedPing(Vec<u8>),
+    PaddedPing {
+        padding: Vec<u8>,
+        needs_padded_answer: bool,
+    },
 }
 
 impl<T> Envelope<T> {
-    /// The message exceeds a jumbo frame.
-    pub fn create_padded_ping() -> Self {
-        Self::PaddedPing(vec![0; 9216])
+    /// With `is_padded`, the message exceeds a jumbo frame.
+    pub fn create_padded_ping(is_padded: bool, needs_padded_answer: bool) -> Self {
+        Self::PaddedPing { padding: vec![0; if is_padded { 9216 } else { 0 }], needs_padded_answer }
     }
 }
 
@@ -58,7 +61,9 @@ impl Incoming {
                 Some(result) = replies.next() => result,
                 received = receiver.receive_with_progress(&mut report_progress), if replies.len() < max_concurrency => match received {
                     Ok(Envelope::Ping) => sender.send(&Envelope::Ping),
-                    Ok(Envelope::PaddedPing(_)) => sender.send(&Envelope::create_padded_ping()),
+                    Ok(Envelope::PaddedPing { needs_padded_answer, .. }) => {
+                        sender.send(&Envelope::create_padded_ping(needs_padded_answer, false))
+                    }
                     Ok(Envelope::Call { request_id, body }) => {
                         let reply = handler(body);
                         replies.push(async move {

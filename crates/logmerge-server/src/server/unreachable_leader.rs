@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use super::{Leader, Node};
 
-/// The interval after a server's first transfer. It doubles with each further one.
+/// The interval after a server's first limited transfer. It doubles with each further one.
 const MIN_TRANSFER_INTERVAL_LEASES: u32 = 30;
 const MAX_INTERVAL_DOUBLINGS: u32 = 6;
 /// Longer than the interval between the reports of a client with the longest permitted lease.
@@ -158,8 +158,9 @@ impl Node {
         if is_early && !silent_ids.is_subset(&reporter_ids) {
             return reporter_ids.into_iter().for_each(|client_id| leader.sessions.restart_lease(client_id));
         }
-        // An unlimited transfer counts too, or every term would restart the reporters' leases until the next one.
-        limiter.record_transfer(leader.lease());
+        if is_limited {
+            limiter.record_transfer(leader.lease());
+        }
         tracing::warn!(successor_index, "stepping down: a client reaches another server but not this one");
         leader.leadership.transfer_leadership(successor_index);
         requests.clear();

@@ -42,15 +42,16 @@ pub async fn run(
     let (directory, path) = (&config.credentials_directory, config.credentials_directory.display());
     let credentials = ClusterCredentials::generate(config.cluster_id);
     let result = async {
-        // The announcement slows the mounts, so it follows every step that is likely to fail.
-        let staged = directory.try_exists()?.then(|| credentials.stage_files(directory)).transpose()?;
+        // The announcement slows the mounts, so it follows a trial write. No file is kept meanwhile, since a signal would leave it.
+        let stage_files = || directory.try_exists()?.then(|| credentials.stage_files(directory)).transpose();
+        drop(stage_files()?);
         // A key may have leaked or be lost, so its failure does not prevent the rotation.
         if let Err(error) = announce_rotation(options).await {
             eprintln!(
                 "warning: a client that is cut off by the rotation can lose its uncommitted changes: {error:#}"
             );
         }
-        staged.map_or_else(|| credentials.save(directory), StagedCredentials::replace_files)
+        stage_files()?.map_or_else(|| credentials.save(directory), StagedCredentials::replace_files)
     };
     result.await.with_context(|| {
         format!("replace credentials failed; correct the cause and repeat the command (path={path})")
