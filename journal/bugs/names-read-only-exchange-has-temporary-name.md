@@ -8,5 +8,6 @@ It remained of [`names/exchanged-mount-point-has-temporary-name`](names-exchange
 Every other mount keeps its own read-only flag meanwhile, and the mount process refuses changes in any case.
 
 **Cost.** Each such exchange drops the mount's unused dentries. During it, a change that also lacks permission can fail with `EACCES` instead of `EROFS`.
+A tester (a model) saw that the superblock stays writable if a removed file is open, so that lasts until the next mount. Every change is still refused.
 
 A mount by a user other than root can neither remount nor unshare. It still uses the temporary name if it is read-only, or if `may_delete` refuses that user.

@@ -13,6 +13,9 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
 use crate::linux::convert::to_fuse_attributes;
 use crate::own_mount::build_placeholder_attributes;
 
+/// `losetup` and `mount -o loop` read the attributes of every backing file, and must not wait for this process.
+const ATTRIBUTE_TTL: Duration = Duration::from_secs(u32::MAX as u64);
+
 pub trait WriteHandler: Send + Sync + 'static {
     /// May block. Returns whether the write at `offset` succeeds.
     fn handle_write(&self, offset: u64) -> bool;
@@ -53,7 +56,7 @@ impl<H: WriteHandler> Filesystem for BackingFile<H> {
         let (inode, file_type) = (InodeNumber(inode.0), logmerge_fs::FileType::Regular);
         let mut attributes = build_placeholder_attributes(inode, file_type, libc::S_IRUSR | libc::S_IWUSR);
         attributes.size_bytes = self.size_bytes;
-        reply.attr(&Duration::ZERO, &to_fuse_attributes(&attributes));
+        reply.attr(&ATTRIBUTE_TTL, &to_fuse_attributes(&attributes));
     }
 
     fn statx(&self, _: &Request, _: INodeNo, _: Option<FileHandle>, _: StatxMask, reply: ReplyStatx) {
