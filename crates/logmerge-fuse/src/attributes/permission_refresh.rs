@@ -54,6 +54,8 @@ struct TrackedInode {
     has_failed_refresh: bool,
     /// Set from a change of the permissions until a refresh succeeds.
     caller_refresh: Option<Arc<CallerRefresh>>,
+    /// Set while the caller of a `chmod` or `chown` on this node may have yet to apply its reply.
+    local_refresh: Option<Refresh>,
     /// A lower bound of the kernel's link count (see `link_counts`).
     min_link_count: u32,
 }
@@ -90,6 +92,7 @@ impl KernelPermissions {
             refresh: None,
             has_failed_refresh: false,
             caller_refresh: None,
+            local_refresh: None,
             min_link_count: attributes.map_or(0, |attributes| attributes.link_count),
         }))
     }
@@ -101,7 +104,8 @@ impl KernelPermissions {
             tracked.min_link_count = tracked.min_link_count.min(attributes.link_count);
             if tracked.permissions != permissions {
                 let (refresh, caller_refresh) = (Some(Refresh::default()), Some(Arc::default()));
-                *tracked = TrackedInode { permissions, refresh, caller_refresh, ..*tracked };
+                (tracked.permissions, tracked.refresh, tracked.caller_refresh) =
+                    (permissions, refresh, caller_refresh);
             }
             tracked.refresh.clone()
         })
@@ -124,15 +128,23 @@ impl KernelPermissions {
         self.inodes.lock_shard(inode).get(&inode)?.caller_refresh.clone()
     }
 
+    fn get_local_refresh(&self, inode: InodeNumber) -> Option<Refresh> {
+        self.inodes.lock_shard(inode).get(&inode)?.local_refresh.clone()
+    }
+
     /// If `inode` has left the table, makes its next reply start a refresh.
     pub fn track_inode(&self, inode: InodeNumber) {
         self.update_inode(inode, None, |_| ());
     }
 
-    /// Records the reply to a `chmod` or `chown` on this node, which the kernel never discards.
+    /// Records the reply to a `chmod` or `chown` on this node, which the kernel never discards, but applies only when the caller
+    /// next runs.
     pub fn record_local_change(&self, attributes: &Attributes) {
         self.update_inode(attributes.inode, None, |tracked| {
-            tracked.permissions = get_permissions(attributes)
+            let permissions = get_permissions(attributes);
+            if tracked.permissions != permissions {
+                (tracked.permissions, tracked.local_refresh) = (permissions, Some(Refresh::default()));
+            }
         });
         self.update_min_link_count(attributes.inode, |count| count.min(attributes.link_count));
     }
@@ -175,7 +187,10 @@ impl KernelAttributes {
     ) {
         let (inode, refresh) = (attributes.inode, self.permissions.record_reply(attributes));
         let caller_refresh = self.permissions.get_caller_refresh(inode);
-        if refresh.is_none() && caller_refresh.is_none() || self.own_mount.is_own_thread(thread_id) {
+        let local_refresh = self.permissions.get_local_refresh(inode).filter(|_| has_attribute_reply);
+        if refresh.is_none() && caller_refresh.is_none() && local_refresh.is_none()
+            || self.own_mount.is_own_thread(thread_id)
+        {
             return;
         }
         if let Some(caller_refresh) = caller_refresh.filter(|_| has_attribute_reply) {
@@ -184,6 +199,9 @@ impl KernelAttributes {
         }
         if let Some(refresh) = refresh {
             Box::pin(self.run_refresh(thread_id, inode, refresh)).await;
+        }
+        if let Some(refresh) = local_refresh {
+            Box::pin(self.run_local_refresh(thread_id, inode, refresh)).await;
         }
     }
 
@@ -295,6 +313,23 @@ impl KernelAttributes {
         }
         *has_run = true;
         self.permissions.finish_refresh(inode, &refresh, result);
+    }
+
+    /// Gives the kernel the permissions of a local change whose caller is late. It need not wait for that caller, whose reply has
+    /// the same permissions, and whose kernel lock shows that every earlier assignment has been applied.
+    async fn run_local_refresh(&self, thread_id: u32, inode: InodeNumber, refresh: Refresh) {
+        let mut has_run = refresh.lock().await;
+        if !*has_run
+            && !self.files.caches.probe_assignment(inode, thread_id).await
+            && let Err(error) =
+                self.own_mount.refresh_kernel_inode(inode, thread_id, update_permissions).await
+        {
+            tracing::debug!(%inode, %error, "permission refresh after a local change failed");
+        }
+        *has_run = true;
+        self.permissions.update_inode(inode, None, |tracked| {
+            tracked.local_refresh.take_if(|pending| Arc::ptr_eq(pending, &refresh));
+        });
     }
 }
 

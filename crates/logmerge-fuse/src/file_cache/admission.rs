@@ -229,6 +229,12 @@ impl CachedFile {
         self.wait_for_callers_until(condition, self.wait_for_caller_timeout()).await
     }
 
+    /// Whether the last assignment is confirmed within `POLL_INTERVAL`.
+    pub(super) async fn probe_assignment(&self, thread_id: u32) -> bool {
+        self.confirm_thread(thread_id);
+        self.wait_with_probes(|state| !state.has_unapplied_assignment(), pending, sleep(POLL_INTERVAL)).await
+    }
+
     /// Returns when no call that may be split is running.
     pub(super) async fn wait_for_split_write(&self) {
         self.wait_for_callers_until(|state| !state.may_continue_write, pending()).await;

@@ -194,6 +194,12 @@ impl FileCaches {
             .await;
     }
 
+    /// Whether the kernel is known to have applied the last SETATTR or LINK reply for `inode`. Call it in a LOOKUP or GETATTR of
+    /// `thread_id`.
+    pub async fn probe_assignment(&self, inode: InodeNumber, thread_id: u32) -> bool {
+        self.get_file(inode).probe_assignment(thread_id).await
+    }
+
     /// Returns when the kernel's copies of `inodes` need no stronger lock than `retained`.
     pub async fn release_locks(&self, inodes: &[InodeNumber], retained: Option<LockMode>) {
         let files = inodes.iter().filter_map(|inode| self.table.find_file(*inode)).collect();
