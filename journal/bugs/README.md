@@ -54,6 +54,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A lock that replaced another process's lost lock ended a descendant's guard](clients-other-lost-range-ends-descendant-guard.md) | `clients/other-lost-range-ends-descendant-guard` |
 | [An unrelated call ended the removal guard if `cp` and `rm` were in different sessions](clients-other-session-expires-removal-guard.md) | `clients/other-session-expires-removal-guard` |
 | [A `syncfs` in an unrelated session ended the guard of a lost change's inputs](clients-other-session-syncfs-ends-input-guard.md) | `clients/other-session-syncfs-ends-input-guard` |
+| [Before Linux 6.18, an outage hangs programs that read the mount's loop device](clients-outage-hangs-loop-device-tools.md) |  |
 | [The overwrite guard refused files that another node had created after the fence](clients-overwrite-guard-refuses-newer-files.md) | `clients/overwrite-guard-refuses-newer-files` |
 | [The periodic writeback killed the holder of a write lease](clients-periodic-writeback-breaks-file-lease.md) | `clients/periodic-writeback-breaks-file-lease` |
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
@@ -86,7 +87,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [The watchdog mapped a library from its own mount, so every unmount failed with `EBUSY`](clients-watchdog-loads-library-from-own-mount.md) | `clients/watchdog-loads-library-from-own-mount` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
-| [A dead mount kept the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
+| [A dead mount keeps the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
 | [Dead clients kept the leadership alternating between two partitioned ones](consensus-dead-clients-keep-leadership-alternating.md) | `consensus/dead-clients-keep-leadership-alternating` |
 | [An append that failed with `ENOSPC` took effect later](consensus-enospc-append-applies-later.md) | `consensus/enospc-append-applies-later` |
 | [A leadership transfer that could not succeed fenced every mount](consensus-failed-transfer-fences-idle-mounts.md) | `consensus/failed-transfer-fences-idle-mounts` |
@@ -116,6 +117,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Silent stores delayed a fenced mount's rejoin](consensus-silent-stores-delay-rejoin.md) | `consensus/silent-stores-delay-rejoin` |
 | [A fenced mount on a slow link never rejoined](consensus-slow-mount-never-rejoins.md) |  |
 | [On a slow uplink, a large commit record was sent again forever](consensus-slow-uplink-commit-never-finishes.md) |  |
+| [A server that led for the third time fenced the mounts that could not reach it](consensus-twice-returning-leader-fences-most-mounts.md) | `consensus/twice-returning-leader-fences-most-mounts` |
 | [One flipped bit hid a whole zone whose header was lost](damaged-checksum-voids-headerless-zone.md) |  |
 | [A store that missed a restore was admitted after a later rollback](diverged-store-admitted-after-rollback.md) |  |
 | [An emptied store confirmed the log of servers on old disks](empty-witness-verifies-old-disks.md) |  |
@@ -226,6 +228,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The old name of a directory with submounts was found during its rename](names-old-name-found-during-rename.md) | `names/old-name-found-during-rename` |
 | [A previous owner took a file back after a remote chown](names-old-owner-sets-acl.md) | `names/old-owner-sets-acl` |
 | [An open directory gave `ESTALE` if its `open` had raced a local `rmdir`](names-open-directory-estale-after-local-rmdir.md) | `names/open-directory-estale-after-local-rmdir` |
+| [`open` used the old mode after `stat` had reported that of a running local `chmod`](names-open-uses-old-mode-after-stat.md) | `names/open-uses-old-mode-after-stat` |
 | [`open` passed the check of a mode that another node had replaced](names-open-uses-old-mode.md) | `names/open-uses-old-mode` |
 | [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
 | [On overlayfs, a copied file gave `ESTALE` after a mount with a cold cache](names-overlay-copied-file-estale-after-remount.md) | `names/overlay-copied-file-estale-after-remount` |
@@ -252,6 +255,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
 | [On overlayfs, setgid without group execute permission survived a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
 | [On a read-only mount, `getcwd` returned a temporary name during a remote exchange](names-read-only-exchange-has-temporary-name.md) | `names/read-only-exchange-has-temporary-name` |
+| [Two faults of read-only mounts](names-read-only-mount-remainders.md) |  |
 | [Another node's exchange with a directory without submounts detached a submount](names-remote-exchange-detaches-submount.md) | `names/remote-exchange-detaches-submount` |
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
 | [A mount that had had an overlayfs upper layer kept the space of removed files](names-removed-file-keeps-space-with-overlay.md) | `names/removed-file-keeps-space-with-overlay` |

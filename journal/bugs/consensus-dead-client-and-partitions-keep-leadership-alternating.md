@@ -7,4 +7,4 @@ Script: `consensus/dead-client-and-partitions-keep-leadership-alternating`, an e
 **Cause.** The dead client never reports, so a new leader restarts the leases of those that do, as long as its `TransferLimiter` permits a transfer. After 1.25 leases they outnumber the connected clients, and that transfer does not count against the limiter.
 
 **Failed attempt.** With every transfer counted, the script had 3 or 4. But a server that led again within five leases then fenced the majority that could not reach it, and lost their writes.
-A tester showed that with `consensus/returning-leader-fences-most-mounts`, which passes since the change was undone. By the code, that server's next return still has this effect.
+A tester showed that with `consensus/returning-leader-fences-most-mounts`, which passes since the change was undone. That server's next return had [the same effect](consensus-twice-returning-leader-fences-most-mounts.md).

@@ -1,10 +1,10 @@
 """After one leadership transfer for most mounts, a restart of the new leader gets those mounts fenced.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--wait]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--wait] [--twice]
 mount-0 and mount-1 of three mounts cannot reach the first leader, which passes the leadership on. The other servers are then
 restarted until the first one leads again. mount-2 reads a file that mount-0 is writing.
 With --control the partition starts only when the leadership has left the first server, so no transfer precedes.
---wait keeps the partition for up to 40 leases, to measure how long the two mounts hang.
+--wait keeps the partition for up to 40 leases, to measure how long the two mounts hang. With --twice the first server returns twice.
 """
 
 import fcntl
@@ -17,7 +17,21 @@ from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import log_message, require, start_process, wait_until
 
-LEASE_SECONDS = int(os.environ.get("LEASE_SECONDS", 5))
+LEASE_SECONDS = 5
+
+
+def restart_until_leader(cluster, first_leader, descriptor):
+    for _ in range(30):
+        leader = cluster.get_leader()
+        if leader == first_leader:
+            break
+        os.write(descriptor, b"x")
+        cluster.stop_nodes(leader)
+        cluster.start_nodes([leader])
+        log_message(f"restarted {leader}, leader={cluster.get_leader()}")
+        if cluster.get_leader() != first_leader:
+            time.sleep(LEASE_SECONDS / 4)
+    require(cluster.get_leader() == first_leader, "the first leader does not lead")
 
 
 def run_test(binary, directory, is_control):
@@ -38,17 +52,12 @@ def run_test(binary, directory, is_control):
     descriptor = os.open(path, os.O_WRONLY)
     fcntl.flock(descriptor, fcntl.LOCK_EX)
     require(cluster.count_fences("mount-0") == 0, "mount-0 was fenced early")
-    for _ in range(30):
-        leader = cluster.get_leader()
-        if leader == first_leader:
-            break
-        os.write(descriptor, b"x")
-        cluster.stop_nodes(leader)
-        cluster.start_nodes([leader])
-        log_message(f"restarted {leader}, leader={cluster.get_leader()}")
-        if cluster.get_leader() != first_leader:
-            time.sleep(LEASE_SECONDS / 4)
-    require(cluster.get_leader() == first_leader, "the first leader does not lead")
+    if "--twice" in sys.argv:
+        restart_until_leader(cluster, first_leader, descriptor)
+        require(
+            wait_until(lambda: cluster.get_leader() != first_leader, 3 * LEASE_SECONDS), "no second transfer"
+        )
+    restart_until_leader(cluster, first_leader, descriptor)
     start_process(read_file, cluster.get_mount_point(2) / "file")
     start_process(lambda: os.write(descriptor, b"y") and 0)
     timeout = (40 if "--wait" in sys.argv else 3) * LEASE_SECONDS

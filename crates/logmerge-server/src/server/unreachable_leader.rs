@@ -148,17 +148,18 @@ impl Node {
         }
         // Dead clients do not count, since each term restarts the time after which they are fenced without a waiter.
         partitioned_ids.retain(|client_id| silent_ids.contains(client_id));
-        let is_limited = is_early || partitioned_ids.len() <= client_count - silent_ids.len();
+        let is_majority = partitioned_ids.len() > client_count - silent_ids.len();
         let successor_index = leader.choose_successor(requests);
-        let Some(successor_index) = successor_index.filter(|_| !is_limited || limiter.permits_transfer())
+        let Some(successor_index) = successor_index.filter(|_| is_majority || limiter.permits_transfer())
         else {
             return requests.clear();
         };
         let reporter_ids = BTreeSet::from_iter(requests.values().flatten().flatten().copied());
-        if is_early && !silent_ids.is_subset(&reporter_ids) {
+        // A majority keeps its leases until the term is old enough for an unlimited transfer.
+        if is_early && (!silent_ids.is_subset(&reporter_ids) || !limiter.permits_transfer()) {
             return reporter_ids.into_iter().for_each(|client_id| leader.sessions.restart_lease(client_id));
         }
-        if is_limited {
+        if is_early || !is_majority {
             limiter.record_transfer(leader.lease());
         }
         tracing::warn!(successor_index, "stepping down: a client reaches another server but not this one");
