@@ -44,6 +44,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a fence, an orphan wrote on under a lost `flock` lock](clients-lost-flock-other-holders-overwrite.md) | `clients/lost-flock-other-holders-overwrite` |
 | [After a fence, a lock holder's child without the descriptor overwrote the next holder's data](clients-lost-lock-child-overwrites.md) | `clients/lost-lock-child-overwrites` |
 | [A process that had lost its lock overwrote synced data through a mapping](clients-lost-lock-mapped-store-overwrites.md) | `clients/lost-lock-mapped-store-overwrites` |
+| [After a fence, an orphan of a lock holder overwrites the next holder's data](clients-lost-lock-orphan-overwrites.md) | `clients/lost-lock-orphan-overwrites` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
 | [A reader that had lost its shared lock read a later version](clients-lost-lock-reads-new-version.md) | `clients/lost-lock-reads-new-version` |
 | [After a fence, a child with an inherited `F_OFD_SETLK` lock overwrote the next holder's data](clients-lost-ofd-lock-overwrites.md) | `clients/lost-ofd-lock-overwrites` |

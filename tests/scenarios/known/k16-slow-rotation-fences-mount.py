@@ -1,11 +1,13 @@
 """A mount that gets its new credentials three leases late loses an uncommitted write that another mount waits for.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
-With --control it gets them at once.
+With --control it gets them at once. With --lock it also has to keep a file lock.
 """
 
+import fcntl
 import os
 import shutil
+import sys
 import time
 
 from fixture.files import try_call, write_synced_file
@@ -26,6 +28,8 @@ def run_test(binary, directory, is_control):
     reader_path, writer_path = (cluster.get_mount_point(index) / "file" for index in range(2))
     write_synced_file(writer_path, b"")
     descriptor = os.open(writer_path, os.O_WRONLY)
+    if "--lock" in sys.argv:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
     os.write(descriptor, b"result")
     cluster.check_command("credentials", "rotate")
     if not is_control:
@@ -33,6 +37,10 @@ def run_test(binary, directory, is_control):
         start_process(reader_path.read_bytes)
         time.sleep(9)
     copy_credentials()
+    if "--lock" in sys.argv:
+        result = try_call(fcntl.flock, os.open(reader_path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+        print(f"expected: the other mount does not get the lock\nactual:   {result}")
+        return result == "ok"
     result = try_call(os.fsync, descriptor)
     print(f"expected: fsync succeeds\nactual:   {result}")
     return result != "ok"
