@@ -87,6 +87,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [The watchdog mapped a library from its own mount, so every unmount failed with `EBUSY`](clients-watchdog-loads-library-from-own-mount.md) | `clients/watchdog-loads-library-from-own-mount` |
+| [The watchdog can map a library from its own mount through a symlink or `LD_PRELOAD`](clients-watchdog-loads-library-through-symlink.md) | `clients/watchdog-loads-library-through-symlink` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
 | [A dead mount keeps the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
 | [Dead clients kept the leadership alternating between two partitioned ones](consensus-dead-clients-keep-leadership-alternating.md) | `consensus/dead-clients-keep-leadership-alternating` |
@@ -105,6 +106,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A leader that could not replicate entries kept leading](consensus-leader-without-commits-keeps-leading.md) | `consensus/leader-without-commits-keeps-leading` |
 | [A leader to which no store could connect kept leading](consensus-leader-without-store-reports-keeps-leading.md) | `consensus/leader-without-store-reports-keeps-leading` |
 | [Two servers without store reports passed the leadership back and forth](consensus-leadership-alternates-without-store-reports.md) | `consensus/leadership-alternates-without-store-reports` |
+| [Mounts that each reached another server kept the leadership alternating](consensus-majority-transfers-starve-all-mounts.md) | `consensus/majority-transfers-starve-all-mounts` |
 | [A mount that outlives the restore of a snapshot returns other files' bytes](consensus-mount-outlives-snapshot-restore.md) | `consensus/mount-outlives-snapshot-restore` |
 | [A mount whose large packets were dropped blocked the others after each fence](consensus-mtu-black-hole-blocks-others-repeatedly.md) | `consensus/mtu-black-hole-blocks-others-repeatedly` |
 | [A store counted as reachable although only small packets passed](consensus-mtu-black-hole-extends-wait.md) | `consensus/mtu-black-hole-extends-wait` |
@@ -118,6 +120,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [Silent stores delayed a fenced mount's rejoin](consensus-silent-stores-delay-rejoin.md) | `consensus/silent-stores-delay-rejoin` |
 | [A fenced mount on a slow link never rejoined](consensus-slow-mount-never-rejoins.md) |  |
 | [On a slow uplink, a large commit record was sent again forever](consensus-slow-uplink-commit-never-finishes.md) |  |
+| [A mount is fenced shortly before most mounts have lost the leader](consensus-staggered-majority-is-fenced.md) | `consensus/staggered-majority-is-fenced` |
 | [A server that led for the third time fenced the mounts that could not reach it](consensus-twice-returning-leader-fences-most-mounts.md) | `consensus/twice-returning-leader-fences-most-mounts` |
 | [One flipped bit hid a whole zone whose header was lost](damaged-checksum-voids-headerless-zone.md) |  |
 | [A store that missed a restore was admitted after a later rollback](diverged-store-admitted-after-rollback.md) |  |
@@ -187,6 +190,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An append never returned after a fence](locks-append-hangs-after-fence.md) | `locks/append-hangs-after-fence` |
 | [While one store's port was blocked, a lock holder without stores was never fenced](locks-blocked-store-port-prevents-fence.md) | `locks/blocked-store-port-prevents-fence` |
 | [The mount that applied forwarded appends missed them, and overwrote them](locks-delegate-reads-stale-log.md) | `locks/delegate-reads-stale-log` |
+| [A file lock's holder that gets no large packet from the stores has no deadline](locks-flock-holder-without-large-replies.md) | `locks/flock-holder-without-large-replies` |
 | [With one store down, a file lock's holder that could not reach another had no deadline](locks-flock-holder-without-one-store.md) | `locks/flock-holder-without-one-store` |
 | [A holder of a file lock that reached no store was never fenced](locks-flock-holder-without-stores.md) | `locks/flock-holder-without-stores` |
 | [`F_GETLK` reported part of a lock](locks-getlk-reports-unmerged-range.md) | `locks/getlk-reports-unmerged-range` |
@@ -223,6 +227,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A mount answered with a name after another mount had shown its removal](names-k1-changing-mount-answers-from-cache.md) | `names/k1-changing-mount-answers-from-cache` |
 | [Killing a waiting `rmdir` or `rename` broke `getcwd` and detached mounts](names-killed-rmdir-unhashes-directory.md) | `names/killed-rmdir-unhashes-directory` |
 | [A late `mkdir` reply undid another node's rename for `getcwd` and `..`](names-late-mkdir-reply-moves-directory-back.md) | `names/late-mkdir-reply-moves-directory-back` |
+| [A `chmod` of a directory that its node is moving stalls the calls there](names-local-chmod-stalls-directory-renames.md) | `names/local-chmod-stalls-directory-renames` |
 | [`..` stayed old after a remote move to a path longer than `PATH_MAX`](names-long-path-keeps-old-parent.md) | `names/long-path-keeps-old-parent` |
 | [Removing a hard link was slow, and could stall, on a mount that had had an overlay](names-lookup-stalls-link-removal-after-overlay.md) | `names/lookup-stalls-link-removal-after-overlay` |
 | [mkdir failed with ESTALE when another node moved a directory to its name](names-mkdir-race-estale.md) | `names/mkdir-race-estale` |
@@ -234,6 +239,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
 | [On overlayfs, a copied file gave `ESTALE` after a mount with a cold cache](names-overlay-copied-file-estale-after-remount.md) | `names/overlay-copied-file-estale-after-remount` |
 | [On overlayfs, a copy's inode number changes after a mount with a cold cache](names-overlay-copy-changes-inode-number.md) | `names/overlay-copy-changes-inode-number` |
+| [On overlayfs, a copy gives `ESTALE` once its lower file has gained a link](names-overlay-copy-estale-after-lower-link.md) | `names/overlay-copy-estale-after-lower-link` |
 | [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | `names/overlay-copy-up-clears-setid` |
 | [An overlayfs copy-up removed file capabilities](names-overlay-copy-up-removes-capabilities.md) | `names/overlay-copy-up-removes-capabilities` |
 | [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |

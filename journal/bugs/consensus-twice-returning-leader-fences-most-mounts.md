@@ -5,4 +5,4 @@ A tester (a model) predicted it from the code, after showing `consensus/returnin
 
 **Cause.** A transfer in the first 1.25 leases of a term needs the limiter's permission. Without it, the leader dropped the requests, and fenced an awaited mount after 1.1 leases.
 
-**Fix.** If the reporters are most of the running clients, their leases restart until the unlimited transfer. **Tests.** Both scripts. **Cost.** A call that waits for such a mount waits for that transfer.
+**Fix.** If most of the running clients report and reach the successor, their leases restart until the unlimited transfer. **Tests.** Both scripts. **Cost.** A call that waits for such a mount waits for that transfer.

@@ -104,7 +104,7 @@ impl Node {
 
     /// The leader's side.
     pub(super) async fn serve_leadership_requests(&self, leader: &Leader) -> Result<(), NotLeader> {
-        let (mut requests, mut partitioned_ids) = (LeadershipRequests::new(), BTreeSet::new());
+        let (mut requests, mut partitioned_ids) = (LeadershipRequests::new(), BTreeMap::new());
         loop {
             // A client's reports to two followers arrive within two such intervals.
             sleep(leader.lease() / 40).await;
@@ -116,13 +116,13 @@ impl Node {
     }
 
     /// Adds `new_requests` to `requests`, and removes the requests that cause no transfer. `partitioned_ids` are the silent
-    /// clients that have reported in this term.
+    /// clients that have reported in this term, each with the voters that it reaches.
     fn handle_leadership_request(
         &self,
         leader: &Leader,
         requests: &mut LeadershipRequests,
         new_requests: LeadershipRequests,
-        partitioned_ids: &mut BTreeSet<ClientId>,
+        partitioned_ids: &mut BTreeMap<ClientId, BTreeSet<u32>>,
     ) {
         let (limiter, is_first_request) = (&mut *self.transfer_limiter.lock(), requests.is_empty());
         if !new_requests.is_empty() {
@@ -131,7 +131,9 @@ impl Node {
         }
         for (&server_index, client_ids) in &new_requests {
             requests.entry(server_index).or_default().extend(client_ids);
-            partitioned_ids.extend(client_ids.iter().flatten());
+            for &client_id in client_ids.iter().flatten() {
+                partitioned_ids.entry(client_id).or_default().insert(server_index);
+            }
         }
         if is_first_request {
             return;
@@ -147,19 +149,24 @@ impl Node {
             });
         }
         // Dead clients do not count, since each term restarts the time after which they are fenced without a waiter.
-        partitioned_ids.retain(|client_id| silent_ids.contains(client_id));
-        let is_majority = partitioned_ids.len() > client_count - silent_ids.len();
+        partitioned_ids.retain(|client_id, _| silent_ids.contains(client_id));
+        let connected_count = client_count - silent_ids.len();
+        let is_limited = is_early || partitioned_ids.len() <= connected_count;
+        let serves_majority = |index: &u32| {
+            partitioned_ids.values().filter(|indexes| indexes.contains(index)).count() > connected_count
+        };
         let successor_index = leader.choose_successor(requests);
-        let Some(successor_index) = successor_index.filter(|_| is_majority || limiter.permits_transfer())
+        let Some(successor_index) = successor_index
+            .filter(|index| !is_limited || serves_majority(index) || limiter.permits_transfer())
         else {
             return requests.clear();
         };
         let reporter_ids = BTreeSet::from_iter(requests.values().flatten().flatten().copied());
-        // A majority keeps its leases until the term is old enough for an unlimited transfer.
+        // A majority that reaches the successor keeps its leases until the term is old enough for an unlimited transfer.
         if is_early && (!silent_ids.is_subset(&reporter_ids) || !limiter.permits_transfer()) {
             return reporter_ids.into_iter().for_each(|client_id| leader.sessions.restart_lease(client_id));
         }
-        if is_early || !is_majority {
+        if is_limited {
             limiter.record_transfer(leader.lease());
         }
         tracing::warn!(successor_index, "stepping down: a client reaches another server but not this one");
