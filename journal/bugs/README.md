@@ -121,6 +121,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A fenced mount on a slow link never rejoined](consensus-slow-mount-never-rejoins.md) |  |
 | [On a slow uplink, a large commit record was sent again forever](consensus-slow-uplink-commit-never-finishes.md) |  |
 | [A mount is fenced shortly before most mounts have lost the leader](consensus-staggered-majority-is-fenced.md) | `consensus/staggered-majority-is-fenced` |
+| [A cut-off mount with a removed file open is fenced although no call waits for it](consensus-sweep-fences-unawaited-mount.md) | `consensus/sweep-fences-unawaited-mount` |
 | [A server that led for the third time fenced the mounts that could not reach it](consensus-twice-returning-leader-fences-most-mounts.md) | `consensus/twice-returning-leader-fences-most-mounts` |
 | [One flipped bit hid a whole zone whose header was lost](damaged-checksum-voids-headerless-zone.md) |  |
 | [A store that missed a restore was admitted after a later rollback](diverged-store-admitted-after-rollback.md) |  |
