@@ -10,4 +10,4 @@ attribute changes destroy no data, and succeed.
 
 **Cost** (not measured). Those calls also fail for descendants whose work the lock did not protect. While a lost lock is open, each change lists the descriptors of its caller's ancestors.
 
-No request links a lock to a process that neither descends from its holder nor has its descriptor, so that one is not refused. Neither is an orphan, since Linux keeps no record of its former parent.
+No request links a lock to a process that neither descends from its holder nor has its descriptor, so that one is not refused. Neither are [some orphans](clients-lost-lock-orphan-overwrites.md).

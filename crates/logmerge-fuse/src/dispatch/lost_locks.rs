@@ -17,7 +17,7 @@ use crate::own_mount::OwnMount;
 /// `_IO('L', 0xF0)`. It fails if the handle has lost a lock, and otherwise returns whether it has got one since the fence. Only this
 /// process may send it.
 pub(super) const CHECK_LOCK_COMMAND: u32 = 0x4CF0;
-/// Ends a search in which reused process ids form a cycle.
+/// Limits the processes that one search examines.
 const MAX_ANCESTOR_COUNT: usize = 256;
 
 impl MountState {
@@ -65,22 +65,29 @@ impl Context {
 }
 
 /// Stops at a process that has locked all of `inodes` again.
+///
+/// An orphan has lost its parent, but a session's leader is an ancestor of every other member. The leaders follow the parents.
 fn search_ancestors(own_mount: &OwnMount, thread_id: u32, inodes: &[InodeNumber]) -> LostDescriptor {
-    let (mut inodes, mut id) = (inodes.to_vec(), thread_id);
-    for depth in 0..MAX_ANCESTOR_COUNT {
+    let (mut inodes, mut pending_ids, mut visited_ids) = (inodes.to_vec(), vec![thread_id], Vec::new());
+    while let Some(id) = pending_ids.pop()
+        && !inodes.is_empty()
+        && visited_ids.len() < MAX_ANCESTOR_COUNT
+    {
+        if visited_ids.contains(&id) {
+            continue;
+        }
+        visited_ids.push(id);
         // A process that may not be inspected, such as `init`, belongs to a user without access to this mount.
-        if depth == 0 || std::fs::read_link(format!("/proc/{id}/cwd")).is_ok() {
+        if id == thread_id || std::fs::read_link(format!("/proc/{id}/cwd")).is_ok() {
             match check_descriptors(own_mount, id, &inodes) {
                 Ok(locked_inodes) => inodes.retain(|inode| !locked_inodes.contains(inode)),
-                Err(_) if depth == 0 => return LostDescriptor::InCaller,
+                Err(_) if id == thread_id => return LostDescriptor::InCaller,
                 Err(_) => return LostDescriptor::InAncestor,
             }
         }
-        let status = procfs::process::Process::new(id as i32).and_then(|process| process.status());
-        match status.map_or(0, |status| status.ppid as u32) {
-            parent_id if parent_id != 0 && !inodes.is_empty() => id = parent_id,
-            _ => break,
-        }
+        let status = ThreadStatus::read(id);
+        let ancestor_ids = [status.get_session_id(), status.get_parent_id()];
+        pending_ids.extend(ancestor_ids.into_iter().flatten().filter(|id| *id != 0));
     }
     LostDescriptor::Absent
 }

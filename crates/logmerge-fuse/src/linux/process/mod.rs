@@ -209,8 +209,13 @@ impl ThreadStatus {
         Some(self.0.as_ref()?.tgid as u32)
     }
 
+    /// 0 if the parent is outside this PID namespace.
+    pub fn get_parent_id(&self) -> Option<u32> {
+        Some(self.0.as_ref()?.ppid as u32)
+    }
+
     /// 0 if the session's leader is outside this PID namespace.
-    fn get_session_id(&self) -> Option<u32> {
+    pub fn get_session_id(&self) -> Option<u32> {
         Some(*self.0.as_ref()?.nssid.as_ref()?.first()? as u32)
     }
 
