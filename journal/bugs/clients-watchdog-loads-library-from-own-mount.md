@@ -4,4 +4,4 @@ Script and test: `clients/watchdog-loads-library-from-own-mount`. Found by a tes
 
 **Cause.** The watchdog starts once the mount is attached, and inherited an `LD_LIBRARY_PATH` with a directory on that mount.
 
-**Fix.** Its command omits the entries below the mount point. An entry that leads there through a symbolic link is not recognized. **Cost.** None.
+**Fix.** Its command omits the entries below the mount point. [A later fix](clients-watchdog-loads-library-through-symlink.md) also resolves symbolic links. **Cost.** None.

@@ -1,6 +1,5 @@
-# Two faults of read-only mounts
+# A read-only mount's superblock stays `rw` after a remote exchange
 
-Open, with no script and no attempt. A tester (a model) saw both.
+Open, with no attempt. A tester (a model) found it, and `names/read-only-superblock-stays-writable` shows it. The mount's flag stays `ro`, and changes are refused.
 
-- `umount` right after the start of a read-only mount often fails with `EBUSY`. The cause is unknown.
-- After [an exchange](names-read-only-exchange-has-temporary-name.md) while a remotely removed file is open, the superblock stays `rw` (2 of 2). The mount's flag stays `ro`, and changes are refused.
+**Cause** (inferred). [The exchange](names-read-only-exchange-has-temporary-name.md) makes the superblock writable for one call. Linux refuses to make it read-only again while an inode without links is in use.

@@ -6,7 +6,6 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
 use std::path::Path;
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -22,6 +21,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::dispatch::{Adapter, MountState};
 use crate::linux::core_dumps::disable_core_dumps;
 use crate::linux::notifications::is_connected;
+use crate::linux::own_executable::filter_loader_variables;
 use crate::linux::process::check_proc_namespace;
 use crate::linux::request_buffer::REQUEST_BUFFER_BYTES;
 use crate::options::MountOptions;
@@ -67,6 +67,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let state = Arc::new(MountState::new(file_system.clone(), root, mount_point.clone(), options.clone())?);
     let (session_state, path) = (state.clone(), mount_point.clone());
     let start_session = move || {
+        filter_loader_variables(&path);
         let session =
             start_session(&session_state, &path).map_err(|error| describe_mount_error(error, &path))?;
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
@@ -87,11 +88,10 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     })?;
     let describe_watchdog_error =
         |error: io::Error| io::Error::new(error.kind(), format!("start watchdog failed: {error}"));
-    let mut watchdog_command = state
+    let watchdog_command = state
         .watchdog
         .prepare_command(session.as_fd(), &root_path, state.device_commits.backing_device.get().copied())
         .map_err(describe_watchdog_error)?;
-    exclude_library_directories(&mut watchdog_command, &mount_point);
     if !options.legacy_kernel {
         state.directories.pruner.enable_pruning(session.notifier());
     }
@@ -129,15 +129,6 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
 async fn open_subdirectory(file_system: &FileSystem, path: &Path) -> io::Result<Directory> {
     let open = async { file_system.open_directory(file_system.resolve_path(path).await?).await };
     open.await.map_err(|error| io::Error::other(format!("open subdirectory failed: {error} (path={path:?})")))
-}
-
-/// A library that `command` mapped from below `mount_point` would keep the mount busy.
-fn exclude_library_directories(command: &mut Command, mount_point: &Path) {
-    const VARIABLE_NAME: &str = "LD_LIBRARY_PATH";
-    let Some(search_path) = std::env::var_os(VARIABLE_NAME) else { return };
-    let directories =
-        std::env::split_paths(&search_path).filter(|directory| !directory.starts_with(mount_point));
-    command.env(VARIABLE_NAME, std::env::join_paths(directories).expect("no part contains a separator"));
 }
 
 fn describe_mount_error(error: io::Error, mount_point: &Path) -> io::Error {

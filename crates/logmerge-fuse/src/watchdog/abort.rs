@@ -7,7 +7,7 @@
 use std::fs::File;
 use std::io;
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::Stdio;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use super::WATCHDOG_ARGUMENT;
 use super::memory::{SharedMemory, SharedState};
 use super::process::{detach_from_signals, wait_for_exit};
 use crate::linux::detached_mount::create_detached_mount;
+use crate::linux::own_executable::build_own_command;
 use crate::linux::process::{ThreadStatistics, ThreadStatus};
 
 /// The first element of the process's command line.
@@ -34,8 +35,8 @@ pub fn open_abort_file((major, minor): (u32, u32)) -> io::Result<File> {
 
 /// The process is no descendant of this one, so that it survives the killing of the process tree.
 pub fn start_abort_process(state: &SharedState, memory_file: File) -> io::Result<()> {
-    let mut command = Command::new("/proc/self/exe");
-    command.arg0(ABORT_PROCESS_NAME).arg(WATCHDOG_ARGUMENT).current_dir("/");
+    let mut command = build_own_command();
+    command.arg0(ABORT_PROCESS_NAME).arg(WATCHDOG_ARGUMENT);
     command.stdin(memory_file).stdout(open_abort_file(state.get_device())?).stderr(Stdio::null());
     // SAFETY: the closure runs in a process with one thread, and calls only async-signal-safe functions.
     unsafe {

@@ -40,6 +40,7 @@ use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
 use self::timer::{ExpiryTimer, read_clock};
 use crate::linux::notifications::{POLL_INTERVAL, is_connected};
+use crate::linux::own_executable::build_own_command;
 use crate::own_mount::identify_file;
 
 /// An argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_watchdog`].
@@ -148,8 +149,8 @@ impl Watchdog {
         }
         self.abort_file.get_or_init(|| abort::open_abort_file(self.memory.get_device()).ok());
         let device = clone_device(session_device)?;
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("logmerge").arg(WATCHDOG_ARGUMENT).current_dir("/");
+        let mut command = build_own_command();
+        command.arg0("logmerge").arg(WATCHDOG_ARGUMENT);
         command.stdin(self.memory_file.try_clone()?).stdout(self.device.get_or_init(|| device).try_clone()?);
         let (parent_id, watchdog) = (rustix::process::getpid(), self.clone());
         // SAFETY: the closure is async-signal-safe.

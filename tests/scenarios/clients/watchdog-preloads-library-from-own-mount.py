@@ -1,0 +1,5 @@
+"""If LD_PRELOAD names a library of the mount, the watchdog maps it, and unmounts fail with EBUSY."""
+
+from fixture.isolation import run_variant
+
+run_variant("clients/watchdog-loads-library-through-symlink", "--preload")
