@@ -29,6 +29,12 @@ pub enum ChangeKind {
     Creation,
 }
 
+impl ChangeKind {
+    fn is_assignment(&self) -> bool {
+        matches!(self, Self::Assignment | Self::Creation)
+    }
+}
+
 /// Must be dropped after the reply has been written.
 pub struct FileChange {
     request: RequestGuard,
@@ -44,6 +50,7 @@ impl Drop for FileChange {
     fn drop(&mut self) {
         let mut state = self.request.file.lock_state();
         state.change_count -= 1;
+        state.assignment_count -= u32::from(self.kind.is_assignment());
         state.is_change_suspended &= self.kind != ChangeKind::Direct;
         state.size.record_reply_time(Instant::now());
         if self.is_inconsistent && self.is_locked_resize() {
@@ -151,6 +158,7 @@ impl CachedFile {
             Some(release_count) => release_count,
             None => Box::pin(self.start_after_restoration(&kind)).await,
         };
+        self.update_state(|state| state.assignment_count += u32::from(kind.is_assignment()));
         Ok(FileChange {
             request,
             kind,

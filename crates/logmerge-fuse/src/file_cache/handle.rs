@@ -256,11 +256,15 @@ impl CacheHandle {
         Ok(matches!(access, Access::Read { range, .. } if range.end <= size_bytes).then_some(request))
     }
 
+    /// Time without a lease does not count, since every change then waits.
     async fn wait_for_deadlock(&self, access: &Access) {
+        let kernel = self.file.kernel();
         loop {
-            let number = self.file.wait_for(|state| state.find_blocked_pass(access)).await;
-            let progress = self.file.wait_until(|state| state.find_blocked_pass(access) != Some(number));
-            if timeout(self.file.kernel().get_caller_timeout(), progress).await.is_err() {
+            let number = self.file.wait_for(|state| state.find_deadlocked_pass(access)).await;
+            kernel.watchdog.wait_for_lease().await;
+            let progress = self.file.wait_until(|state| state.find_deadlocked_pass(access) != Some(number));
+            let progress = timeout(kernel.get_caller_timeout(), progress);
+            if matches!(kernel.watchdog.run_until_expiry(progress).await, Some(Err(_))) {
                 return;
             }
         }

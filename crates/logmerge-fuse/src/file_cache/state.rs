@@ -111,6 +111,8 @@ pub struct FileState {
     request_counts: [u32; 2],
     /// Those of them that may change the size.
     pub change_count: u32,
+    /// Those of them that only read the inode and assign its size. They wait for no pass, and for no exclusive lock.
+    pub assignment_count: u32,
     started_change_count: u64,
     /// The running change is a direct write that has no effect yet, and waits for READ requests. A restoration may overtake it.
     pub is_change_suspended: bool,
@@ -152,6 +154,7 @@ impl FileState {
             finished_release_count: 0,
             request_counts: [0; 2],
             change_count: 0,
+            assignment_count: 0,
             started_change_count: 0,
             is_change_suspended: false,
             is_resizing: false,
@@ -395,6 +398,12 @@ impl FileState {
         let Access::Read { range, .. } = access else { return None };
         let Conflict::Pass(number) = self.pages.find_conflict(range) else { return None };
         (self.has_change_before_restoration() && self.size.get_known_bytes().is_none()).then_some(number)
+    }
+
+    /// Like [`Self::find_blocked_pass`], but only if that change can wait for the pass.
+    pub fn find_deadlocked_pass(&self, access: &Access) -> Option<u64> {
+        self.find_blocked_pass(access)
+            .filter(|_| self.change_count > u32::from(self.is_change_suspended) + self.assignment_count)
     }
 
     /// Records the pages of a WRITE through the page cache. Returns whether that request must drop them.

@@ -343,6 +343,19 @@ fn read_closes_a_cycle_with_the_pass_of_a_write_only_after_an_outage() {
 }
 
 #[test]
+fn read_closes_no_cycle_with_an_assignment() {
+    let mut state = open_locked_file(READER, Shared);
+    let read = start_read(&state, get_page(0));
+    fill_pages(&mut state, get_page(0));
+    state.start_change();
+    assert!(state.pages.try_start_invalidation(&get_page(0)) && state.pages.start_pass().is_some());
+    state.size.forget_value();
+    assert_eq!(state.find_deadlocked_pass(&read), Some(1));
+    state.assignment_count = 1;
+    assert_eq!((state.find_blocked_pass(&read), state.find_deadlocked_pass(&read)), (Some(1), None));
+}
+
+#[test]
 fn restoring_thread_is_not_late_after_its_next_request() {
     let mut zeroing = open_file(READER).zeroing;
     zeroing.add_restoring_thread(1, 10);

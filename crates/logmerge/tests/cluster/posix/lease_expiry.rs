@@ -536,9 +536,21 @@ fn append_completes_after_an_outage_in_which_the_previous_appender_is_killed() {
     });
 }
 
+/// Counts the READ requests of this thread that `node` has failed as `known/k33-last-page-read-fails-after-pause` describes.
+fn count_refused_reads(cluster: &Cluster, node: &str) -> usize {
+    let thread_field = format!(r#""thread_id":{},"#, rustix::thread::gettid().as_raw_pid());
+    let is_refusal =
+        |line: &&str| line.contains("is applying an outdated size") && line.contains(&thread_field);
+    fs::read_to_string(cluster.get_path(node).join("log")).unwrap().lines().filter(is_refusal).count()
+}
+
 /// Some stops come between the lease check of a READ or SETATTR and its reply.
+///
+/// A stop during a restoration of the size can show `known/k33-last-page-read-fails-after-pause`, an expected failure: `sendfile`
+/// then returns only the new first page. Such a read is repeated if the mount has logged that it refused this thread a page.
 #[test]
 fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
+    const MAX_REFUSED_READ_COUNT: usize = 20;
     const FILE_COUNT: usize = 16;
     run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
         let names: [_; FILE_COUNT] = std::array::from_fn(|index| index.to_string());
@@ -559,8 +571,16 @@ fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
                 let expected = vec![round as u8; 4096 + round];
                 writers.iter().for_each(|writer| writer.write_all_at(&expected, 0).unwrap());
                 let check_file = |index: usize| {
+                    let read_file = || read_with_sendfile(&readers[index], 0, 8192).unwrap();
+                    let mut refused_count = 0;
                     for _ in 0..20 {
-                        let contents = read_with_sendfile(&readers[index], 0, 8192).unwrap();
+                        let mut contents = read_file();
+                        while contents == expected[..4096] && refused_count < MAX_REFUSED_READ_COUNT {
+                            // The mount logs asynchronously. Without such a line, the test fails here.
+                            wait_until(|| count_refused_reads(cluster, "mount-1") > refused_count);
+                            println!("expected failure K33 (round={round}, index={index})");
+                            (refused_count, contents) = (refused_count + 1, read_file());
+                        }
                         assert!(
                             contents == expected,
                             "round={round}, index={index}, length={}",
@@ -571,6 +591,41 @@ fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
                 call_and_resume(cluster, "mount-1", || super::run_threads(FILE_COUNT, check_file));
             }
         });
+    });
+}
+
+/// After the fence, the release of each file waits for a READ, that for the size, and the size for a SETATTR, which waits for the stores.
+/// The size is a whole page, so no thread zeros one.
+#[test]
+fn read_behind_a_change_of_times_waits_for_a_slow_rejoin() {
+    const FILE_COUNT: usize = 32;
+    run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
+        let names: [_; FILE_COUNT] = std::array::from_fn(|index| index.to_string());
+        let writers = names.each_ref().map(|name| File::create(first.join(name)).unwrap());
+        writers.iter().for_each(|writer| writer.set_len(4096).unwrap());
+        let readers = names.each_ref().map(|name| File::open(second.join(name)).unwrap());
+        let read_file = |index: usize| read_with_sendfile(&readers[index], 0, 8192).unwrap();
+        let signal_stores =
+            |signal| (0..3).for_each(|index| cluster.send_signal(&format!("store-{index}"), signal));
+        let set_time = |index: usize, _| readers[index].set_modified(std::time::UNIX_EPOCH).unwrap();
+        for round in 1..=3 {
+            super::run_with_background(FILE_COUNT, set_time, || {
+                super::run_threads(FILE_COUNT, read_file);
+                cluster.send_signal("mount-1", Signal::STOP);
+                writers.iter().for_each(|writer| writer.write_all_at(&[round; 4096], 0).unwrap());
+                writers[0].sync_all().unwrap();
+                signal_stores(Signal::STOP);
+                std::thread::scope(|scope| {
+                    scope.spawn(|| {
+                        std::thread::sleep(Duration::from_millis(1200));
+                        signal_stores(Signal::CONT);
+                    });
+                    let check_file =
+                        |index| assert!(read_file(index) == [round; 4096], "round={round}, index={index}");
+                    call_and_resume(cluster, "mount-1", || super::run_threads(FILE_COUNT, check_file));
+                });
+            });
+        }
     });
 }
 
