@@ -18,6 +18,7 @@ use logmerge_fs::InodeNumber;
 use parking_lot::Mutex;
 use tokio::process::{ChildStdin, ChildStdout, Command};
 
+use crate::linux::own_executable::build_own_command;
 use crate::own_mount::{InodeUse, OwnMount};
 
 /// An argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_tlb_barriers`].
@@ -46,8 +47,8 @@ struct BarrierProcess {
 
 impl BarrierProcess {
     fn spawn() -> io::Result<Self> {
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("logmerge").arg(TLB_BARRIER_ARGUMENT).current_dir("/").process_group(0);
+        let mut command = Command::from(build_own_command());
+        command.arg0("logmerge").arg(TLB_BARRIER_ARGUMENT).process_group(0);
         let mut child = command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::null()).spawn()?;
         let (input, output) = child.stdin.take().zip(child.stdout.take()).expect("both are pipes");
         Ok(Self { child, input, output })
