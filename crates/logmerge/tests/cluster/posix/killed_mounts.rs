@@ -18,8 +18,13 @@ fn connection_is_aborted_although_a_device_stays_open() {
             kill_process(watchdog_id, Signal::KILL).unwrap();
             cluster.send_signal("mount-0", Signal::KILL);
             let path = mount.clone();
-            let call = std::thread::spawn(move || path.metadata());
+            // A request that a dying thread reads fails with `EIO` before the abort, and a queued one with `ECONNABORTED` at the abort.
+            let call = std::thread::spawn(move || {
+                std::iter::repeat_with(|| path.metadata().unwrap_err().raw_os_error())
+                    .find(|errno| !matches!(errno, Some(libc::EIO | libc::ECONNABORTED)))
+            });
             wait_until(|| call.is_finished());
+            assert_eq!(call.join().unwrap(), Some(Some(libc::ENOTCONN)));
             assert_eq!(mount.metadata().unwrap_err().raw_os_error(), Some(libc::ENOTCONN));
         })
     });
