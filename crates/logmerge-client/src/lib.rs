@@ -36,5 +36,6 @@ pub use items::{TransactionHandle, TransactionStatus};
 pub use listener::ClientListener;
 pub use logmerge_rpc::messages::{AdvisoryLock, LockMode};
 pub use operations::Operation;
+pub use operations::background::run_in_background;
 pub use operations::snapshot::{EntryBatch, ListingState};
 pub use reader::{MergedCursor, ViewReader};

@@ -60,7 +60,7 @@ pub(crate) async fn run_orphan_sweeps(shared: Arc<Shared>) {
     loop {
         shared.signals.sweep_requested.notified().await;
         if let Some(listener) = shared.get_listener() {
-            listener.sweep_orphans().await;
+            crate::run_in_background(listener.sweep_orphans()).await;
         }
     }
 }

@@ -58,7 +58,7 @@ pub use directory::Directory;
 pub use error::{Error, ErrorKind, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
-pub use logmerge_client::{InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock};
+pub use logmerge_client::{InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock, run_in_background};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::SpaceStatus;
 pub use permissions::{CheckedItem, Credentials};

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use logmerge_client::{Client, LockMode, Operation};
+use logmerge_client::{Client, LockMode, Operation, run_in_background};
 use logmerge_format::{InodeNumber, InodeValue, KeyKind, KeyRange};
 use logmerge_runtime::HashSet;
 use parking_lot::RwLock;
@@ -143,7 +143,7 @@ impl Orphans {
         let task_tracked = tracked.clone();
         let task = tokio::spawn(async move {
             while let Some(inode) = receiver.recv().await {
-                if reclaim_or_postpone(&client, inode).await == Cleanup::None {
+                if run_in_background(reclaim_or_postpone(&client, inode)).await == Cleanup::None {
                     task_tracked.write().remove(&inode);
                 }
             }

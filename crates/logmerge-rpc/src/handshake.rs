@@ -20,7 +20,7 @@ use crate::frame::{FrameDecoder, encode_frame};
 use crate::{Credentials, Role, RpcError};
 
 /// Messages have no field tags, so any change to one needs a new version.
-pub const PROTOCOL_VERSION: u32 = 11;
+pub const PROTOCOL_VERSION: u32 = 12;
 /// The `lease` settings of two connected nodes differ by at most this factor. So a worker's or fsck's renewals, five in each
 /// of its leases, arrive within the leader's lease, and a leader knows how soon its followers may vote.
 pub const MAX_LEASE_RATIO: u32 = 4;

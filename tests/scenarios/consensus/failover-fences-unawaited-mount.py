@@ -1,8 +1,9 @@
 """After a failover, a mount that is cut off loses its uncommitted writes although no call waits for it.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--alone] [--orphan]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--alone] [--orphan] [--fifo]
 The other mount is idle: a process there has an unrelated file open. With --control the leader is not killed.
 With --alone it is killed, and the other mount is unmounted first. With --orphan the cut-off mount has a removed file open.
+With --fifo it has changed the mode of a FIFO that the other mount has created.
 """
 
 import os
@@ -40,10 +41,14 @@ def run_test(binary, directory, is_control):
     if "--orphan" in sys.argv:
         os.open(partitioned_mount / "temporary", os.O_RDWR | os.O_CREAT)
         os.unlink(partitioned_mount / "temporary")
+    if "--fifo" in sys.argv:
+        os.mkfifo(idle_mount / "fifo")
     write_synced_file(partitioned_mount / "file", b"old")
     time.sleep(LEASE_SECONDS)
     write_file(partitioned_mount / "file", b"new")
     leader = cluster.get_leader()
+    if "--fifo" in sys.argv:
+        os.chmod(partitioned_mount / "fifo", 0o600)
     cluster.block_traffic(["mount-0"], cluster.servers)
     if not is_control:
         cluster.kill_nodes([leader])

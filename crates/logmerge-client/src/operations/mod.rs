@@ -1,6 +1,7 @@
 //! One call of an operation's closure. It changes no item until [`Operation::apply_effects`].
 
 mod access;
+pub(crate) mod background;
 mod effects;
 pub(crate) mod loader;
 mod parallel_attempt;

@@ -20,6 +20,7 @@ use tokio::sync::oneshot;
 use crate::client::Shared;
 use crate::data::LoadedBlocks;
 use crate::items::Change;
+use crate::operations::background::is_in_background;
 use crate::operations::loader::{Load, ReadRetries};
 use crate::operations::parallel_attempt::ParallelOutcome;
 use crate::operations::{Misses, StateAccess};
@@ -228,6 +229,7 @@ impl<'a> Runner<'a> {
             return None;
         }
         context.requests.loss_count += u32::from(!has_new_locks && context.requests.has_ticket());
+        context.requests.is_background = is_in_background();
         let mut locks = Vec::from_iter(context.locks.iter().cloned());
         if !context.requests.has_ticket() || locks.len() > MAX_REQUEST_LOCKS {
             locks.retain(|(range, mode)| !state.locks.is_held(range, *mode));

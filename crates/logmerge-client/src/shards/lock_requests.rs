@@ -26,6 +26,8 @@ pub(crate) struct RequestHistory {
     tickets: SmallVec<[(ShardId, Ticket); 2]>,
     /// The requests that were needed only because the operation had lost a lock.
     pub loss_count: u32,
+    /// No call waits for the operation.
+    pub is_background: bool,
 }
 
 impl RequestHistory {
@@ -55,6 +57,7 @@ pub(super) struct LockWait {
     operation: Option<(OperationId, oneshot::Sender<()>)>,
     parts: SmallVec<[Part; 1]>,
     is_sequential: bool,
+    is_background: bool,
     /// `None` if granted parts are not pinned, or no longer.
     pin_timeout: Option<Duration>,
     first_grant_time: Option<Duration>,
@@ -113,6 +116,7 @@ impl State {
             operation,
             parts,
             is_sequential: history.is_starving(),
+            is_background: history.is_background,
             pin_timeout,
             first_grant_time: None,
         };
@@ -145,11 +149,12 @@ impl State {
 
     fn send_part(&mut self, wait_id: WaitId, part_index: usize) {
         let wait = self.shards.lock_waits.get_mut(&wait_id).expect("the caller has the wait");
+        let is_background = wait.is_background;
         let &mut Part { shard_id, ticket, ref mut locks, .. } = &mut wait.parts[part_index];
         let locks = if wait.pin_timeout.is_some() { locks.clone() } else { std::mem::take(locks) };
         self.metrics.lock_requests.inc();
         self.send_shard_request(shard_id, ShardRequest::Locks(wait_id), |request_id| {
-            ClientLockMessage::RequestLocks { request_id, ticket, locks }
+            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background }
         });
     }
 

@@ -7,6 +7,7 @@ mod directory_times;
 mod fences;
 mod files;
 mod namespace;
+mod orphans;
 mod partial_chunks;
 mod paths;
 mod permissions;

@@ -8,7 +8,9 @@
 
 use std::sync::Arc;
 
-use logmerge_fs::{Attributes, Error, FileSystem, FileType, InodeNumber, InodePin, Result, UnlinkedInode};
+use logmerge_fs::{
+    Attributes, Error, FileSystem, FileType, InodeNumber, InodePin, Result, UnlinkedInode, run_in_background,
+};
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
@@ -71,7 +73,7 @@ impl RetainedInodes {
     /// them only under memory pressure.
     pub async fn release_unused_fifos(&self, file_system: &FileSystem, own_mount: &Arc<OwnMount>) {
         loop {
-            let unlinked_fifos = self.list_unlinked_fifos(file_system).await;
+            let unlinked_fifos = run_in_background(self.list_unlinked_fifos(file_system)).await;
             // Also lets an `open` that overlapped the removal install its descriptor.
             tokio::time::sleep(file_system.environment().settings.lease).await;
             if unlinked_fifos.is_empty() {

@@ -182,6 +182,8 @@ pub enum ClientLockMessage {
         request_id: RequestId,
         ticket: Option<Ticket>,
         locks: Vec<LockSpec>,
+        /// No call waits for the operation, so the holders get no deadline.
+        is_background: bool,
     },
     /// Asks for exclusive locks on those of `ranges` that nobody else holds or waits for. Answered by a `Grant`
     /// that lists them as transfers, and that may be delayed until the next message.

@@ -25,6 +25,8 @@ pub(super) struct Waiter {
     pub id: WaiterId,
     pub stream: Arc<LockStream>,
     pub partitions: PartitionSet,
+    /// No call waits for the request.
+    pub is_background: bool,
     /// Revocations and older requests that must end before this request is evaluated again. A blocker ends only while
     /// one of `partitions` is locked, so never during an evaluation.
     pub blocker_count: AtomicUsize,

@@ -38,6 +38,7 @@ pub(crate) struct LockRequest {
     pub request_id: RequestId,
     pub ticket: Option<Ticket>,
     pub locks: Vec<LockSpec>,
+    pub is_background: bool,
 }
 
 /// The result of [`LockTable::advance_time`].
@@ -47,6 +48,8 @@ pub(crate) struct LockStatus {
     pub waiter_count: usize,
     /// The time at which each client's oldest unanswered revocation was first sent.
     pub revocation_times: HashMap<ClientId, Duration>,
+    /// The same for the revocations that only background requests wait for, which `revocation_times` omits.
+    pub background_revocation_times: HashMap<ClientId, Duration>,
     /// The clients that have reported a conflicting lock since the last call, each with such a range.
     pub report_conflicts: BTreeMap<ClientId, KeyRange>,
 }
@@ -157,7 +160,7 @@ impl LockTable {
     pub fn request_locks(
         &self,
         stream: &Arc<LockStream>,
-        LockRequest { request_id, ticket, locks }: LockRequest,
+        LockRequest { request_id, ticket, locks, is_background }: LockRequest,
     ) {
         let partitions = PartitionSet::default().with_ranges(locks.iter().map(|lock| &lock.required));
         let mut evaluation = Evaluation::start(self, partitions);
@@ -173,6 +176,7 @@ impl LockTable {
             id: WaiterId { ticket: ticket.unwrap_or(arrival_number), arrival_number },
             stream: stream.clone(),
             partitions,
+            is_background,
             blocker_count: 0.into(),
             is_stalled: false.into(),
             actively_written_directory: Default::default(),
@@ -411,7 +415,14 @@ impl LockTable {
                 if pending.dependents.is_empty() {
                     continue;
                 }
-                let oldest_time = status.revocation_times.entry(holder_id).or_insert(pending.sent_at);
+                let is_background = (pending.dependents.iter())
+                    .all(|waiter| waiter.upgrade().is_some_and(|waiter| waiter.is_background));
+                let times = if is_background {
+                    &mut status.background_revocation_times
+                } else {
+                    &mut status.revocation_times
+                };
+                let oldest_time = times.entry(holder_id).or_insert(pending.sent_at);
                 *oldest_time = pending.sent_at.min(*oldest_time);
                 if now >= pending.sent_at + self.timeouts.stall_timeout {
                     overdue.extend(pending.dependents.iter().filter_map(|waiter| waiter.upgrade()));

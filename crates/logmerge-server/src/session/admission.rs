@@ -151,6 +151,10 @@ pub(super) struct Admission {
     pub unreported_client_count: u64,
     /// In this tick, a request did not fit beside the credit that those clients may hold.
     pub is_waiting_for_reports: bool,
+    /// In this tick, a request did not fit in the free space.
+    pub is_short_of_space: bool,
+    /// Until then, orphans whose deletion a client has delayed may give space back.
+    orphan_deletion_deadline: Duration,
     pending: Vec<CreditRequest>,
     /// The clients whose requests, in this tick, would have fit without the outstanding credit.
     space_waiter_ids: Vec<ClientId>,
@@ -172,6 +176,8 @@ impl Admission {
             outstanding_bytes: 0,
             unreported_client_count: 0,
             is_waiting_for_reports: false,
+            is_short_of_space: false,
+            orphan_deletion_deadline: Duration::ZERO,
             pending: Vec::new(),
             space_waiter_ids: Vec::new(),
             delay_time: Duration::ZERO,
@@ -212,6 +218,11 @@ impl Admission {
         delayed.flat_map(|(_, account)| &mut account.awaited_since).for_each(|time| *time = now);
     }
 
+    /// An unresponsive client delays the deletion of an orphan. A request that lacks space then waits for its fence and a merge.
+    pub fn record_blocked_deletion(&mut self, now: Duration) {
+        self.orphan_deletion_deadline = now + self.settings.lease * 2;
+    }
+
     pub fn request_credit(&mut self, request: CreditRequest, load: &ClusterLoad) {
         self.throttled_count += u64::from(load.compute_backlog_pressure(&self.settings) > 0.0);
         self.pending.retain(|other| (other.client_id, other.kind) != (request.client_id, request.kind));
@@ -235,6 +246,7 @@ impl Admission {
         self.is_merge_requested |= pressure > 0.0 && !load.is_merge_paused;
         self.space_waiter_ids.clear();
         self.is_waiting_for_reports = false;
+        self.is_short_of_space = false;
         let mut pending = std::mem::take(&mut self.pending);
         pending.retain(|request| !self.try_answer(request, load, now));
         self.pending = pending;
@@ -338,6 +350,7 @@ impl Admission {
         }
 
         // Idle credit, uncommitted deletes, unmerged trees and dead blocks may each give space back.
+        self.is_short_of_space = true;
         self.space_request_time = Some(Instant::now());
         self.revoke_all_credit(request.received_at + waited);
         let can_merge = load.get_unmerged_bytes() > 0 && !load.is_merge_paused;
@@ -355,9 +368,11 @@ impl Admission {
         let mergeable_bytes = if can_merge { 2 * load.get_unmerged_bytes() } else { 0 };
         // The blocks of a running commit count both as stored and as credit, so only its end shows whether space is short.
         let stored_bytes = load.stored_bytes.saturating_sub(self.outstanding_bytes);
-        let may_fit = request.required_bytes * cost
-            <= ClusterLoad { stored_bytes, ..load.clone() }.get_available_bytes(request.kind)
-                + mergeable_bytes;
+        let awaits_orphans = request.received_at + waited < self.orphan_deletion_deadline;
+        let may_fit = awaits_orphans
+            || request.required_bytes * cost
+                <= ClusterLoad { stored_bytes, ..load.clone() }.get_available_bytes(request.kind)
+                    + mergeable_bytes;
         if may_fit {
             self.space_waiter_ids.push(request.client_id);
             if self.delay_time > request.received_at
@@ -368,7 +383,10 @@ impl Admission {
         }
         // A holder that misses its deadline is fenced within two leases.
         let timeout = if may_fit { lease * 3 } else { lease };
-        let is_settled = self.outstanding_bytes == 0 && !can_merge && load.stored_bytes <= load.used_bytes;
+        let is_settled = !awaits_orphans
+            && self.outstanding_bytes == 0
+            && !can_merge
+            && load.stored_bytes <= load.used_bytes;
         (is_settled || waited >= timeout).then_some(Err(CreditRefusal::NoSpace))
     }
 

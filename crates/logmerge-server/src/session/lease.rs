@@ -11,7 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 
 /// Leases of silence after which a client is fenced even though nobody waits for it.
-const SILENT_LEASE_LIMIT: u32 = 18;
+pub(super) const SILENT_LEASE_LIMIT: u32 = 18;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum LeaseState {

@@ -157,12 +157,13 @@ impl Context {
         let load = self.leadership.read(self.create_load_reader());
         let tree_id = self.leadership.read(ClusterState::last_finalized_tree_id);
         let (now, awaited_clients) = (self.get_time(), self.shards.list_awaited_clients());
+        let background_awaited_clients = self.shards.list_background_awaited_clients();
         let is_silent = |lease: &Lease| lease.get_age(now) > lease.duration / 4 && !lease.has_expired(now);
         let has_silent_client = self.leases.lock().values().any(|lease| is_silent(&lease.lock()));
         self.shards.has_silent_client.store(has_silent_client, Ordering::Relaxed);
         self.update_state(|state| {
             state.start_tick(now);
-            let due_ids = state.finish_tick(&awaited_clients, &load, tree_id);
+            let due_ids = state.finish_tick(&awaited_clients, &background_awaited_clients, &load, tree_id);
             self.throttled_count.store(state.admission.throttled_count, Ordering::Relaxed);
             *self.space_request_time.lock() = state.admission.space_request_time;
             if std::mem::take(&mut state.admission.is_merge_requested) {

@@ -16,7 +16,7 @@ use logmerge_runtime::{HashMap, Settings};
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
-use super::lease::SharedLease;
+use super::lease::{SILENT_LEASE_LIMIT, SharedLease};
 use super::store_partitions::StorePartitions;
 use crate::locks::{AdvisoryRequest, AdvisoryTable};
 use crate::shards::{AwaitedClient, check_request_count};
@@ -378,6 +378,7 @@ impl SoftState {
     pub fn finish_tick(
         &mut self,
         awaited_clients: &HashMap<ClientId, AwaitedClient>,
+        background_awaited_clients: &HashMap<ClientId, AwaitedClient>,
         load: &ClusterLoad,
         last_finalized_tree_id: TreeId,
     ) -> Vec<ClientId> {
@@ -387,7 +388,7 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        // A sweep would take the open files of an unreported client for closed, and its lock requests would get that client fenced.
+        // A sweep would take the open files of an unreported client for closed, and wait for its locks.
         if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported_ids.is_empty() {
             self.request_orphan_sweep(now);
         }
@@ -403,7 +404,18 @@ impl SoftState {
             || self.clients.values().any(|client| !client.deferred.is_empty());
         let mut due = Vec::new();
         for (&client_id, client) in &mut self.clients {
-            let wait = awaited_clients.get(&client_id);
+            let background_wait = background_awaited_clients.get(&client_id);
+            let lease_duration = client.lease.lock().duration;
+            if background_wait.is_some_and(|wait| {
+                client.lease.lock().get_age(now).max(now.saturating_sub(wait.start_time)) > lease_duration / 4
+            }) {
+                self.admission.record_blocked_deletion(now);
+            }
+            // Background work deletes orphans, whose space a call may need. The limit ends a wait for a client that keeps renewing.
+            let wait = awaited_clients.get(&client_id).or(background_wait.filter(|wait| {
+                self.admission.is_short_of_space
+                    || now > wait.start_time + lease_duration * SILENT_LEASE_LIMIT
+            }));
             if let Some(wait) = wait
                 .filter(|wait| now >= wait.start_time.max(client.host_check_time) + self.lease_duration / 10)
             {

@@ -24,6 +24,8 @@ pub(super) struct ShardReport {
     pub load: LoadReport,
     /// The clients that a request waits for, each with the age of the oldest wait.
     pub awaited_clients: Vec<(ClientId, Duration)>,
+    /// The same for background requests, and for the deletion of an inode that a client has open.
+    pub background_awaited_clients: Vec<(ClientId, Duration)>,
     /// The clients that have violated the protocol.
     pub evicted_ids: Vec<ClientId>,
     pub contended_directories: Vec<ContendedDirectory>,

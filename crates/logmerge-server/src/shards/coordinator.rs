@@ -86,6 +86,7 @@ struct ShardState {
     is_recovering: bool,
     load: LoadWindow,
     awaited_clients: Vec<(ClientId, AwaitedClient)>,
+    background_awaited_clients: Vec<(ClientId, AwaitedClient)>,
     evicted_ids: Vec<ClientId>,
     contended_directories: Vec<ContendedDirectory>,
 }
@@ -181,6 +182,8 @@ impl ShardCoordinator {
                 (client_id, AwaitedClient { start_time: now.saturating_sub(age), host_id })
             };
             shard.awaited_clients = report.awaited_clients.into_iter().map(to_awaited).collect();
+            shard.background_awaited_clients =
+                report.background_awaited_clients.into_iter().map(to_awaited).collect();
             shard.load.add_report(report.load);
             (shard.report_time, shard.is_recovering) = (now, report.is_recovering);
             (shard.evicted_ids, shard.contended_directories) =
@@ -227,8 +230,19 @@ impl ShardCoordinator {
         Some(host?.record_complaint(client_id, self.get_time()))
     }
 
-    /// The oldest wait for each client, in the shards that are still reporting.
     pub fn list_awaited_clients(&self) -> HashMap<ClientId, AwaitedClient> {
+        self.list_oldest_waits(|shard| &shard.awaited_clients)
+    }
+
+    pub fn list_background_awaited_clients(&self) -> HashMap<ClientId, AwaitedClient> {
+        self.list_oldest_waits(|shard| &shard.background_awaited_clients)
+    }
+
+    /// The oldest wait for each client, in the shards that are still reporting.
+    fn list_oldest_waits(
+        &self,
+        get_waits: fn(&ShardState) -> &[(ClientId, AwaitedClient)],
+    ) -> HashMap<ClientId, AwaitedClient> {
         let (now, mut oldest_waits) = (self.get_time(), HashMap::<ClientId, AwaitedClient>::default());
         for shard in self
             .reports
@@ -237,7 +251,7 @@ impl ShardCoordinator {
             .values()
             .filter(|shard| now < shard.report_time + self.settings().lease / 5)
         {
-            for &(client_id, wait) in &shard.awaited_clients {
+            for &(client_id, wait) in get_waits(shard) {
                 let oldest = oldest_waits.entry(client_id).or_insert(wait);
                 *oldest = std::cmp::min_by_key(*oldest, wait, |wait| wait.start_time);
             }

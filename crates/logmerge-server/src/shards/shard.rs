@@ -249,10 +249,10 @@ impl Shard {
 
     fn apply_lock_message(&self, stream: &Arc<LockStream>, message: ClientLockMessage) -> Result<(), String> {
         match message {
-            ClientLockMessage::RequestLocks { request_id, ticket, locks } => {
+            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background } => {
                 check_request_count(stream.count_waiters())?;
                 locks.last().inspect(|lock| self.load.record_message(&lock.required.start));
-                self.locks.request_locks(stream, LockRequest { request_id, ticket, locks });
+                self.locks.request_locks(stream, LockRequest { request_id, ticket, locks, is_background });
             }
             ClientLockMessage::Release(release) => {
                 let revoked = release.ranges.first().filter(|_| release.revocation_id.is_some());
@@ -389,26 +389,30 @@ impl Shard {
         let contended_directories =
             if is_collecting { Vec::new() } else { self.locks.list_contended_directories() };
         let state = self.state.lock();
-        let waits = (state.lock_status.revocation_times.iter().map(|(id, time)| (*id, *time)))
-            .chain(state.inode_users.iter_awaited_clients())
+        let list_ages = |mut waits: Vec<(ClientId, Duration)>, needs_reports: bool| {
+            if needs_reports || waits.iter().any(|wait| wait.0 == UNREPORTED_CLIENTS) {
+                waits.extend(state.unreported_ids.iter().map(|id| (*id, self.start_time)));
+            }
+            let mut ages = BTreeMap::<ClientId, Duration>::new();
+            for (client_id, start_time) in waits.into_iter().filter(|wait| wait.0 != UNREPORTED_CLIENTS) {
+                let age = ages.entry(client_id).or_default();
+                *age = now.saturating_sub(start_time.max(resume_time)).max(*age);
+            }
+            Vec::from_iter(ages)
+        };
+        let LockStatus { revocation_times, background_revocation_times, .. } = &state.lock_status;
+        let waits = (revocation_times.iter().map(|(id, time)| (*id, *time)))
+            .chain(state.inode_users.iter_awaited_clients());
+        let background_waits = (background_revocation_times.iter().map(|(id, time)| (*id, *time)))
             .chain(self.locks.take_awaited_openers().into_iter().map(|id| (id, now)));
-        let mut waits = Vec::from_iter(waits);
-        if state.phase == Phase::Collecting
-            || waits.iter().any(|wait| wait.0 == UNREPORTED_CLIENTS)
-            || state.streams.values().any(|stream| !stream.deferred.is_empty())
-        {
-            waits.extend(state.unreported_ids.iter().map(|id| (*id, self.start_time)));
-        }
-        let mut ages = BTreeMap::<ClientId, Duration>::new();
-        for (client_id, start_time) in waits.into_iter().filter(|wait| wait.0 != UNREPORTED_CLIENTS) {
-            let age = ages.entry(client_id).or_default();
-            *age = now.saturating_sub(start_time.max(resume_time)).max(*age);
-        }
+        let needs_reports = state.phase == Phase::Collecting
+            || state.streams.values().any(|stream| !stream.deferred.is_empty());
         ShardReport {
             shard_id: self.id,
             is_recovering: state.phase < Phase::Serving,
             load: self.load.take_report(),
-            awaited_clients: ages.into_iter().collect(),
+            awaited_clients: list_ages(waits.collect(), needs_reports),
+            background_awaited_clients: list_ages(background_waits.collect(), false),
             evicted_ids: state.evicted_ids.iter().copied().collect(),
             contended_directories,
         }

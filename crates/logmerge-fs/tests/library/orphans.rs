@@ -1,0 +1,77 @@
+//! The background deletion of orphans, while a client that has them open or locked is cut off.
+
+use logmerge_fs::*;
+use logmerge_testkit::ClusterOptions;
+use tokio::time::sleep;
+
+use crate::*;
+
+/// Returns a file of `client` that has `length_mib` MiB and no name.
+async fn create_orphan(client: &FileSystem, length_mib: u64) -> File {
+    let file = client.create_path("orphan").await.unwrap();
+    for index in 0..length_mib {
+        file.write_at(index << 20, &vec![1; 1 << 20]).await.unwrap();
+    }
+    client.remove_file("orphan").await.unwrap();
+    client.commit().await.unwrap();
+    file
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_does_not_fence_a_client_that_has_an_orphan_open() {
+    // The first sweep by the other client revokes the lock, and later ones find the file open.
+    for connected_leases in [0, 2] {
+        let (cluster, [client, _other]) = start_cluster().await;
+        let lease = cluster.config().settings.lease;
+        let file = create_orphan(&client, 1).await;
+        sleep(lease * connected_leases).await;
+        cluster.network().isolate_host("client-0");
+        sleep(lease * 15).await;
+        cluster.network().heal_partitions();
+        assert_eq!(file.read_at(0, 1).await.unwrap(), [1].as_slice());
+        assert_eq!(client.fence_count(), 0, "connected_leases={connected_leases}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn deletion_after_the_last_close_does_not_fence_a_lock_holder() {
+    let (cluster, [reader, client]) = start_cluster().await;
+    let file = create_orphan(&client, 1).await;
+    reader.get_attributes(file.inode()).await.unwrap();
+    cluster.network().isolate_host("client-0");
+    drop(file);
+    sleep(cluster.config().settings.lease * 15).await;
+    cluster.network().heal_partitions();
+    cluster.wait_for_status(|status| status.main_tree.items == 2).await;
+    reader.get_attributes(ROOT).await.unwrap();
+    assert_eq!(reader.fence_count(), 0);
+    assert_empty(&cluster, &[&client]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn orphan_of_a_dead_client_is_deleted_without_a_waiter() {
+    let (cluster, [client, survivor]) = start_cluster().await;
+    let _file = create_orphan(&client, 1).await;
+    cluster.network().isolate_host("client-0");
+    sleep(cluster.config().settings.lease * 19).await;
+    assert_empty(&cluster, &[&survivor]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn write_gets_the_space_of_a_dead_clients_orphan() {
+    const FILE_MIB: u64 = 28;
+    let options = ClusterOptions { store_capacity: "64MiB".parse().unwrap(), ..Default::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let connect = || FileSystem::connect(cluster.create_client_transport(), Options::default());
+    let (opener, writer) = (connect().await.unwrap(), connect().await.unwrap());
+    let lease = cluster.config().settings.lease;
+    // The opener changes nothing, so it holds no credit for which the write could wait.
+    let orphan = create_orphan(&writer, FILE_MIB).await;
+    let _pin = opener.pin_inode(orphan.inode()).await.unwrap();
+    drop(orphan);
+    sleep(lease * 2).await;
+    assert!(writer.get_usage().await.unwrap().space.available_bytes < FILE_MIB << 20);
+    cluster.network().isolate_host("client-0");
+    sleep(lease * 2).await;
+    create_orphan(&writer, FILE_MIB).await;
+}
