@@ -712,7 +712,7 @@ impl LossTracker {
     }
 
     pub fn list_inodes(&self, status: TransactionStatus) -> BTreeSet<InodeNumber> {
-        let history = self.lock_history();
+        let history = self.collect_thread_changes(status);
         let matching_changes = history.iter().filter(|changes| changes.transaction.get_status() == status);
         matching_changes.flat_map(|changes| &changes.inodes).copied().collect()
     }

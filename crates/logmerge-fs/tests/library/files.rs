@@ -272,3 +272,15 @@ async fn writeback_to_a_full_file_system_fails_the_next_sync_of_each_page_writer
         writer.sync().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn linked_unnamed_file_is_listed_until_its_commit() {
+    let (_cluster, [client]) = start_cluster().await;
+    let (file, _) = client.create_unnamed(ROOT, 0o644).await.unwrap();
+    file.write_at(0, b"data").await.unwrap();
+    assert_eq!(client.list_uncommitted_inodes(), [file.inode()].into());
+    client.link(file.inode(), ROOT, "file").await.unwrap();
+    assert_eq!(client.list_uncommitted_inodes(), [ROOT, file.inode()].into());
+    client.commit().await.unwrap();
+    assert_eq!(client.list_uncommitted_inodes(), [].into());
+}
