@@ -87,7 +87,7 @@ struct LockRelease {
 }
 
 impl LockRelease {
-    async fn send(self, client: &Client) -> Result<()> {
+    async fn send(&self, client: &Client) -> Result<()> {
         Ok(client.release_advisory_lock(self.lock).await?)
     }
 }
@@ -221,7 +221,11 @@ impl FileDescription {
     }
 
     pub fn release_locks_in_background(&self) {
-        for release in self.remove_holders() {
+        self.spawn_releases(self.remove_holders());
+    }
+
+    fn spawn_releases(&self, releases: Vec<LockRelease>) {
+        for release in releases {
             let client = self.shared.client.clone();
             let mut tasks = self.shared.lock_holders.release_tasks.lock();
             while tasks.try_join_next().is_some() {}
@@ -293,6 +297,15 @@ struct RegistrationGuard<'a>(&'a FileDescription, LockOwner);
 impl Drop for RegistrationGuard<'_> {
     fn drop(&mut self) {
         self.0.register_holder(self.1);
+    }
+}
+
+/// Sends its remaining releases in the background when it is dropped, since their holders have been removed.
+struct ReleaseGuard<'a>(&'a FileDescription, Vec<LockRelease>);
+
+impl Drop for ReleaseGuard<'_> {
+    fn drop(&mut self) {
+        self.0.spawn_releases(std::mem::take(&mut self.1));
     }
 }
 
@@ -414,7 +427,8 @@ impl File {
         self.check_usable()
     }
 
-    /// `close`: releases every lock of `owner` on this inode, through whichever handle it was acquired.
+    /// `close`: releases every lock of `owner` on this inode, through whichever handle it was acquired. If the future is
+    /// dropped after its first poll, the release continues in the background.
     pub async fn close_descriptor(&self, owner: LockOwner) -> Result<()> {
         let holders = &self.description.shared.lock_holders;
         self.description.shared.losses.record_close(&self.to_file_system(), &self.description.status);
@@ -425,15 +439,18 @@ impl File {
         self.release_locks(releases).await
     }
 
-    /// Releases every lock of each owner that locked through this handle. Dropping the handle does the same in the
-    /// background.
+    /// Releases every lock of each owner that locked through this handle. Dropping the handle, or this future after its first
+    /// poll, does the same in the background.
     pub async fn unlock_all(&self) -> Result<()> {
         self.release_locks(self.description.remove_holders()).await
     }
 
     async fn release_locks(&self, releases: Vec<LockRelease>) -> Result<()> {
-        for release in releases {
-            release.send(&self.description.shared.client).await?;
+        let mut guard = ReleaseGuard(&self.description, releases);
+        while let Some(release) = guard.1.last() {
+            let result = release.send(&self.description.shared.client).await;
+            guard.1.pop();
+            result?;
         }
         Ok(())
     }

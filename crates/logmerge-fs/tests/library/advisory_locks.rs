@@ -126,3 +126,28 @@ async fn lock_fails_on_a_file_whose_creation_was_lost() {
     }
     assert_eq!(get_errno(created.check_usable()), libc::EIO);
 }
+
+#[tokio::test(start_paused = true)]
+async fn cancelled_unlock_all_or_close_still_releases_the_locks() {
+    let (cluster, clients) = start_cluster().await;
+    let [file, remote] = open_shared_file(&cluster, &clients).await;
+    let locks = [create_lock(1, 0..=9, true), create_lock(2, 10..=19, true)];
+    for is_close in [false, true] {
+        for lock in locks {
+            assert!(file.try_lock(lock).await.unwrap());
+        }
+        cluster.network().isolate_host("client-0");
+        if is_close {
+            for lock in locks {
+                cancel_after_delay(file.close_descriptor(lock.owner), 20).await;
+            }
+        } else {
+            cancel_after_delay(file.unlock_all(), 20).await;
+        }
+        cluster.network().reset_connections("client-0");
+        cluster.network().heal_partitions();
+        sleep(clients[0].environment().settings.lease).await;
+        assert_eq!(remote.test_lock(create_lock(3, 0..=19, true)).await, Ok(None), "is_close={is_close}");
+        assert_eq!(clients[0].fence_count(), 0);
+    }
+}
