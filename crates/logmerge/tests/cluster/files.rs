@@ -3,6 +3,7 @@
 use std::fs;
 
 use crate::fixture::{Cluster, generate_contents};
+use crate::isolation::run_in_own_process;
 
 /// The root directory's items, in one leaf.
 const MAX_EMPTY_USED_BYTES: u64 = 16 << 10;
@@ -29,10 +30,12 @@ fn source_tree_is_unpacked_compared_renamed_and_removed_on_different_mounts() {
 
 #[test]
 fn file_larger_than_the_dirty_limit_is_identical_on_another_mount() {
-    let cluster = Cluster::start("");
-    let contents = generate_contents(1, (80 << 20) + 12_345);
-    fs::write(cluster.get_path("mnt/0/large"), &contents).unwrap();
-    assert!(fs::read(cluster.get_path("mnt/1/large")).unwrap() == contents);
+    run_in_own_process(|| {
+        let cluster = Cluster::start("");
+        let contents = generate_contents(1, (80 << 20) + 12_345);
+        fs::write(cluster.get_path("mnt/0/large"), &contents).unwrap();
+        assert!(fs::read(cluster.get_path("mnt/1/large")).unwrap() == contents);
+    });
 }
 
 #[test]

@@ -3,6 +3,7 @@
 use std::net::TcpListener;
 
 use crate::fixture::Cluster;
+use crate::isolation::run_in_own_process;
 
 #[test]
 fn invalid_options_create_nothing() {
@@ -25,49 +26,57 @@ fn invalid_options_create_nothing() {
 
 #[test]
 fn mistakes_leave_an_existing_cluster_unchanged() {
-    let cluster = Cluster::start("--mounts 1");
-    cluster.run_script("echo text > mnt/0/file");
-    let store_address = cluster.get_status()["stores"][0]["address"].as_str().unwrap().to_owned();
-    for (arguments, expected_message) in [
-        ("store --index 0 --data-directory store-0/data", "another process is using it"),
-        ("mount mnt/0", "already mounted"),
-        ("mount missing", "resolve mount point failed (path=missing)"),
-        ("mount cluster.toml", "not a directory"),
-    ] {
-        cluster.assert_command_fails(arguments, expected_message);
-    }
-    cluster.run_command("cluster down .");
-    let host = store_address.split_once(':').unwrap().0;
-    cluster.run_command(&format!(
-        "format cluster --config other/cluster.toml --servers {host}:17400 --stores {host}:17401"
-    ));
+    run_in_own_process(|| {
+        let cluster = Cluster::start("--mounts 1");
+        cluster.run_script("echo text > mnt/0/file");
+        let store_address = cluster.get_status()["stores"][0]["address"].as_str().unwrap().to_owned();
+        for (arguments, expected_message) in [
+            ("store --index 0 --data-directory store-0/data", "another process is using it"),
+            ("mount mnt/0", "already mounted"),
+            ("mount missing", "resolve mount point failed (path=missing)"),
+            ("mount cluster.toml", "not a directory"),
+        ] {
+            cluster.assert_command_fails(arguments, expected_message);
+        }
+        cluster.run_command("cluster down .");
+        let host = store_address.split_once(':').unwrap().0;
+        cluster.run_command(&format!(
+            "format cluster --config other/cluster.toml --servers {host}:17400 --stores {host}:17401"
+        ));
 
-    let compute_checksums = || cluster.run_script("find . -type f -exec cksum {} +");
-    let checksums = compute_checksums();
-    for (arguments, expected_message) in [
-        ("cluster up . --servers 5", "--servers differs from the existing cluster (requested=5, existing=3)"),
-        ("cluster up . --set lease=long", "invalid setting"),
-        ("format cluster --servers a:1 --stores b:1", "already exists"),
-        ("format server --index 0 --data-directory server-0/data", "not empty"),
-        ("format store --index 0 --data-directory store-0/data", "not empty"),
-        ("store --index 3 --data-directory store-0/data", "store_index=3, store_count=3"),
-        ("store --index 0 --data-directory missing", "open data directory failed"),
-        ("store --index 1 --data-directory store-0/data", "another store"),
-        ("store --index 0 --data-directory server-0/data", "neither empty nor a store's"),
-        ("server --index 1 --data-directory server-0/data", "another server"),
-        ("server --index 0 --data-directory store-0/data", "does not belong to a server"),
-        ("store --config other/cluster.toml --index 0 --data-directory store-0/data", "another cluster"),
-        ("server --config other/cluster.toml --index 0 --data-directory server-0/data", "another cluster"),
-    ] {
-        cluster.assert_command_fails(arguments, expected_message);
-    }
-    assert_eq!(compute_checksums(), checksums);
+        let compute_checksums = || cluster.run_script("find . -type f -exec cksum {} +");
+        let checksums = compute_checksums();
+        for (arguments, expected_message) in [
+            (
+                "cluster up . --servers 5",
+                "--servers differs from the existing cluster (requested=5, existing=3)",
+            ),
+            ("cluster up . --set lease=long", "invalid setting"),
+            ("format cluster --servers a:1 --stores b:1", "already exists"),
+            ("format server --index 0 --data-directory server-0/data", "not empty"),
+            ("format store --index 0 --data-directory store-0/data", "not empty"),
+            ("store --index 3 --data-directory store-0/data", "store_index=3, store_count=3"),
+            ("store --index 0 --data-directory missing", "open data directory failed"),
+            ("store --index 1 --data-directory store-0/data", "another store"),
+            ("store --index 0 --data-directory server-0/data", "neither empty nor a store's"),
+            ("server --index 1 --data-directory server-0/data", "another server"),
+            ("server --index 0 --data-directory store-0/data", "does not belong to a server"),
+            ("store --config other/cluster.toml --index 0 --data-directory store-0/data", "another cluster"),
+            (
+                "server --config other/cluster.toml --index 0 --data-directory server-0/data",
+                "another cluster",
+            ),
+        ] {
+            cluster.assert_command_fails(arguments, expected_message);
+        }
+        assert_eq!(compute_checksums(), checksums);
 
-    let port_holder = TcpListener::bind(&store_address).unwrap();
-    cluster.assert_command_fails("cluster up .", "Address already in use");
-    drop(port_holder);
-    cluster.run_command("cluster up .");
-    assert_eq!(cluster.run_script("cat mnt/0/file"), "text\n");
+        let port_holder = TcpListener::bind(&store_address).unwrap();
+        cluster.assert_command_fails("cluster up .", "Address already in use");
+        drop(port_holder);
+        cluster.run_command("cluster up .");
+        assert_eq!(cluster.run_script("cat mnt/0/file"), "text\n");
+    });
 }
 
 #[test]

@@ -6,7 +6,7 @@ use std::process::{Command, Stdio};
 use rustix::process::Signal;
 
 use crate::fixture::{Cluster, wait_until};
-use crate::isolation::run_as_root;
+use crate::isolation::{run_as_root, run_in_own_process};
 
 /// Nothing commits unless the test causes it.
 const NO_TIMER_COMMITS: &str = "--set commit_interval=1h";
@@ -69,19 +69,21 @@ fn reused_process_id_is_neither_signalled_nor_taken_for_the_node() {
 
 #[test]
 fn umount_refuses_a_busy_mount_and_returns_after_the_commit() {
-    let cluster = Cluster::start(NO_TIMER_COMMITS);
-    let open_file = File::create(cluster.get_path("mnt/0/file")).unwrap();
-    cluster.assert_command_fails("umount mnt/0", "busy");
-    drop(open_file);
-    cluster.run_script("echo uncommitted > mnt/0/file");
-    cluster.stop_mount(0);
-    assert_eq!(cluster.get_status_number("clients"), 1);
-    assert_eq!(cluster.run_script("ls -A mnt/0; cat mnt/1/file"), "uncommitted\n");
+    run_in_own_process(|| {
+        let cluster = Cluster::start(NO_TIMER_COMMITS);
+        let open_file = File::create(cluster.get_path("mnt/0/file")).unwrap();
+        cluster.assert_command_fails("umount mnt/0", "busy");
+        drop(open_file);
+        cluster.run_script("echo uncommitted > mnt/0/file");
+        cluster.stop_mount(0);
+        assert_eq!(cluster.get_status_number("clients"), 1);
+        assert_eq!(cluster.run_script("ls -A mnt/0; cat mnt/1/file"), "uncommitted\n");
 
-    cluster.send_signal("mount-1", Signal::KILL);
-    wait_until(|| cluster.get_path("mnt/1/file").metadata().is_err());
-    cluster.run_command("umount mnt/1");
-    assert_eq!(cluster.run_script("ls -A mnt/1"), "");
+        cluster.send_signal("mount-1", Signal::KILL);
+        wait_until(|| cluster.get_path("mnt/1/file").metadata().is_err());
+        cluster.run_command("umount mnt/1");
+        assert_eq!(cluster.run_script("ls -A mnt/1"), "");
+    });
 }
 
 #[test]
@@ -102,12 +104,14 @@ fn umount_returns_while_a_bind_mount_remains() {
 
 #[test]
 fn sigterm_commits_a_mount_with_an_open_file() {
-    let cluster = Cluster::start(NO_TIMER_COMMITS);
-    cluster.run_script("echo uncommitted > mnt/0/file");
-    let _open_file = File::open(cluster.get_path("mnt/0/file")).unwrap();
-    cluster.run_command("cluster down .");
-    cluster.run_command("cluster up .");
-    assert_eq!(cluster.run_script("cat mnt/1/file"), "uncommitted\n");
+    run_in_own_process(|| {
+        let cluster = Cluster::start(NO_TIMER_COMMITS);
+        cluster.run_script("echo uncommitted > mnt/0/file");
+        let _open_file = File::open(cluster.get_path("mnt/0/file")).unwrap();
+        cluster.run_command("cluster down .");
+        cluster.run_command("cluster up .");
+        assert_eq!(cluster.run_script("cat mnt/1/file"), "uncommitted\n");
+    });
 }
 
 #[test]
