@@ -41,7 +41,7 @@ pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Resul
     let path = mount_point.display();
     check_topmost_mount(&mount_point)?;
     // The daemon also commits when it exits, but only `fsync` can report a failure to this process.
-    match call_with_timeout(&mount_point, File::sync_all, timeout).await {
+    let outcome = match commit_changes(&mount_point, timeout).await {
         // A request that is queued when the connection ends fails with `ECONNABORTED`.
         Err(error) if matches!(error.kind(), ErrorKind::NotConnected | ErrorKind::ConnectionAborted) => {
             eprintln!(
@@ -50,13 +50,43 @@ pub async fn run(Arguments { mount_point, timeout }: Arguments) -> anyhow::Resul
             return unmount_file_system(&mount_point, UnmountFlags::DETACH);
         }
         // The mounted subdirectory has been deleted, so it was empty.
-        Err(error) if is_deleted(&error) => {}
+        Err(error) if is_deleted(&error) => CommitOutcome::NoLossReported,
         result => result.with_context(|| format!("commit failed (mount_point={path})"))?,
-    }
-    let losses =
-        read_losses(&mount_point).with_context(|| format!("read losses failed (mount_point={path})"))?;
-    unmount_and_wait(&mount_point, timeout).await?;
-    losses.map_or(Ok(()), |message| bail!("unmounted, but {message}"))
+    };
+    let read_remaining_losses =
+        || read_losses(&mount_point).with_context(|| format!("read losses failed (mount_point={path})"));
+    let CommitOutcome::LossReported(earlier_losses) = outcome else {
+        let losses = read_remaining_losses()?;
+        unmount_and_wait(&mount_point, timeout).await?;
+        return losses.map_or(Ok(()), |message| bail!("unmounted, but {message}"));
+    };
+    let message = earlier_losses
+        .or_else(|| read_remaining_losses().ok()?)
+        .unwrap_or_else(|| format!("an fsync reported a lost change (mount_point={path})"));
+    // No later call may report this loss, so a failed unmount must.
+    unmount_and_wait(&mount_point, timeout).await.with_context(|| message.clone())?;
+    bail!("unmounted, but {message}")
+}
+
+enum CommitOutcome {
+    NoLossReported,
+    /// Has the result of [`read_losses`] before the `fsync`, which removes the mounted directory from that list.
+    LossReported(Option<String>),
+}
+
+/// An `fsync` reports a lost change only once, so it is repeated after `EIO`.
+async fn commit_changes(mount_point: &Path, timeout: Duration) -> io::Result<CommitOutcome> {
+    let path = mount_point.to_owned();
+    let commit = move |directory: &File| {
+        let losses = read_losses(&path).ok().flatten();
+        match directory.sync_all() {
+            Err(error) if Errno::from_io_error(&error) == Some(Errno::IO) => {
+                directory.sync_all().map(|()| CommitOutcome::LossReported(losses))
+            }
+            result => result.map(|()| CommitOutcome::NoLossReported),
+        }
+    };
+    call_with_timeout(mount_point, commit, timeout).await
 }
 
 fn is_deleted(error: &io::Error) -> bool {
@@ -117,17 +147,17 @@ async fn unmount_when_idle(mount_point: &Path) -> anyhow::Result<()> {
 }
 
 /// Opens `path` and calls `function`, on a thread that stays blocked after the `timeout`.
-async fn call_with_timeout(
+async fn call_with_timeout<T: Send + 'static>(
     path: &Path,
-    function: fn(&File) -> io::Result<()>,
+    function: impl FnOnce(&File) -> io::Result<T> + Send + 'static,
     timeout: Duration,
-) -> io::Result<()> {
+) -> io::Result<T> {
     let path = path.to_owned();
     let call = tokio::task::spawn_blocking(move || function(&File::open(path)?));
     run_with_timeout(async { call.await? }, timeout).await
 }
 
-async fn run_with_timeout(call: impl Future<Output = io::Result<()>>, timeout: Duration) -> io::Result<()> {
+async fn run_with_timeout<T>(call: impl Future<Output = io::Result<T>>, timeout: Duration) -> io::Result<T> {
     let create_error = |_| io::Error::new(ErrorKind::TimedOut, format!("timed out (timeout={timeout:?})"));
     tokio::time::timeout(timeout, call).await.map_err(create_error)?
 }
