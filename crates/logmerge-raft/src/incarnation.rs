@@ -1,5 +1,6 @@
 //! One incarnation of a server: it waits, is activated, and runs Raft, as [`crate::restart_rule`] decides.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -22,6 +23,9 @@ use crate::storage::{LogStore, SnapshotStore, Storage, discard_files};
 use crate::task_scope::TaskScope;
 use crate::types::{LogId, Raft, RaftId, Report, to_position};
 use crate::{StateMachine, leader};
+
+/// Several incarnations of each server.
+const MAX_KNOWN_SENDERS: usize = 64;
 
 pub(crate) type ProbeRound = crate::restart_rule::ProbeRound<RaftId, LogId>;
 /// An activation, the nonce of its `log_generation`, and the sender that confirms it.
@@ -63,6 +67,8 @@ pub(crate) struct Incarnation<S: StateMachine> {
     lifecycle: Mutex<Lifecycle<S>>,
     /// Signaled when another server's incarnation is heard from for the first time.
     new_peer: Notify,
+    /// The incarnations that have probed this one, newest first.
+    known_senders: Mutex<VecDeque<RaftId>>,
 }
 
 impl<S: StateMachine> Incarnation<S> {
@@ -82,6 +88,7 @@ impl<S: StateMachine> Incarnation<S> {
             stop_reason: SetOnce::new(),
             lifecycle: Mutex::new(Lifecycle::Waiting(activation_sender)),
             new_peer: Notify::new(),
+            known_senders: Mutex::default(),
         });
         let directory = storage.snapshots.directory.clone();
         shared.set_incarnation(incarnation.clone());
@@ -188,12 +195,26 @@ impl<S: StateMachine> Incarnation<S> {
     }
 
     pub fn answer_probe(&self, sender: RaftId) -> Report {
+        // A known sender that `probe_servers` has found replaced runs at an address that is no longer configured.
+        let is_new = self.record_sender(sender);
         if let Some(live_id) = self.shared.peers.live_ids.lock().get_mut(sender.server_index as usize)
+            && (is_new || live_id.is_none())
             && live_id.replace(sender) != Some(sender)
         {
             self.new_peer.notify_one();
         }
         self.create_report()
+    }
+
+    /// Returns whether `sender` was unknown.
+    fn record_sender(&self, sender: RaftId) -> bool {
+        let mut senders = self.known_senders.lock();
+        let is_new = !senders.contains(&sender);
+        if is_new {
+            senders.truncate(MAX_KNOWN_SENDERS - 1);
+            senders.push_front(sender);
+        }
+        is_new
     }
 
     /// Ends the waiting phase. Only the first call returns `Some`.

@@ -155,6 +155,12 @@ impl Node {
         let serves_majority = |index: &u32| {
             partitioned_ids.values().filter(|indexes| indexes.contains(index)).count() > connected_count
         };
+        // The requests of a majority's first members were removed while they were a minority, and their next ones may come too late.
+        for (&client_id, indexes) in partitioned_ids.iter().filter(|_| is_early) {
+            for &index in indexes.iter().filter(|index| serves_majority(index)) {
+                requests.entry(index).or_default().insert(Some(client_id));
+            }
+        }
         let successor_index = leader.choose_successor(requests);
         let Some(successor_index) = successor_index
             .filter(|index| !is_limited || serves_majority(index) || limiter.permits_transfer())
