@@ -39,5 +39,8 @@ On a busy host the release ends about 270 ms later and makes the size unbounded 
 | Lower the size to a page boundary, which zeros nothing, and then raise it | A stop in between leaves a false end of file |
 | Let the watchdog resume a stopped mount that has a restoring thread | It helps only for `SIGSTOP`, and only if the mount then answers within a quarter of a lease |
 
-The test now treats this one outcome as the expected failure that it is. A `sendfile` that returns exactly the new first page is repeated, once for each READ of that thread that the mount has logged as refused, and at most 20 times.
-Its timing and workload are unchanged, and every other result still fails it. It passed 60 of 60 runs at a load average of 330, 5 of which met this bug.
+**A rejected change of the test.** It repeated a short `sendfile` once for each refusal in the mount's log, and passed 60 of 60 runs, 5 of which met this bug. A second reader (a model) showed that it then missed a build with ten false refusals for each page,
+and that a tolerance in a passing test is no expected failure.
+
+**The tests now.** The original keeps its workload and its assertions, and is marked as an expected failure with `#[ignore]`. `reply_that_a_stop_has_delayed_restores_no_old_page_or_size_of_whole_pages` runs the same steps on sizes that are multiples of a page,
+which this bug cannot affect, and accepts no error. That reader also found that the original rarely detects a watchdog that cancels no reply.

@@ -7,6 +7,6 @@ But a SETATTR that only assigns the size was waiting for the rejoin. Any other c
 
 **Fix.** A change that only assigns the size is no part of such a cycle, since it waits for no page and needs no exclusive lock. For the others, time without a lease does not count.
 
-**Test.** `read_closes_no_cycle_with_an_assignment`, and `posix::lease_expiry::read_behind_a_change_of_times_waits_for_a_slow_rejoin`, which is a race: it failed 1 of 6 runs without the fix.
+**Test.** `read_closes_no_cycle_with_an_assignment`, and `posix::lease_expiry::read_behind_a_change_of_times_waits_for_a_slow_rejoin`. Its first form failed only 1 of 6 runs without the fix. A tester (a model) wrote the present one, which failed 4 of 4.
 
 **Cost.** None.

@@ -520,7 +520,11 @@ impl FileState {
     /// Returns the size for a reply that the kernel applies for a thread of this process.
     pub fn choose_refreshed_size(&mut self, true_bytes: u64) -> u64 {
         match self.size.value() {
-            KernelSize::Known(kernel_bytes) => return kernel_bytes,
+            KernelSize::Known(kernel_bytes) => {
+                // That thread may wait for a page too. If the size is then forgotten, only another one can restore it.
+                self.restoration.iter_mut().for_each(|restoration| restoration.is_offer_new = true);
+                return kernel_bytes;
+            }
             KernelSize::Unbounded => return UNBOUNDED_BYTES,
             _ if self.has_restoring_thread() => {
                 self.restoration =

@@ -356,6 +356,18 @@ fn read_closes_no_cycle_with_an_assignment() {
 }
 
 #[test]
+fn thread_that_was_given_the_restored_size_is_replaced_after_an_outage() {
+    let mut state = open_locked_file(READER, Shared);
+    assert!(state.try_start_restoration(true) && state.prepare_restoring_thread());
+    assert_eq!(state.choose_refreshed_size(10), 10);
+    assert!(state.needs_another_restoring_thread() && state.record_restored_size(10));
+    assert_eq!(state.choose_refreshed_size(10), 10);
+    assert!(!state.needs_another_restoring_thread());
+    state.size.forget_value();
+    assert!(state.needs_another_restoring_thread());
+}
+
+#[test]
 fn restoring_thread_is_not_late_after_its_next_request() {
     let mut zeroing = open_file(READER).zeroing;
     zeroing.add_restoring_thread(1, 10);

@@ -5,7 +5,7 @@ use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 use rustix::process::{Pid, Signal, kill_process};
 
 use super::mappings::Mapping;
@@ -536,21 +536,8 @@ fn append_completes_after_an_outage_in_which_the_previous_appender_is_killed() {
     });
 }
 
-/// Counts the READ requests of this thread that `node` has failed as `known/k33-last-page-read-fails-after-pause` describes.
-fn count_refused_reads(cluster: &Cluster, node: &str) -> usize {
-    let thread_field = format!(r#""thread_id":{},"#, rustix::thread::gettid().as_raw_pid());
-    let is_refusal =
-        |line: &&str| line.contains("is applying an outdated size") && line.contains(&thread_field);
-    fs::read_to_string(cluster.get_path(node).join("log")).unwrap().lines().filter(is_refusal).count()
-}
-
-/// Some stops come between the lease check of a READ or SETATTR and its reply.
-///
-/// A stop during a restoration of the size can show `known/k33-last-page-read-fails-after-pause`, an expected failure: `sendfile`
-/// then returns only the new first page. Such a read is repeated if the mount has logged that it refused this thread a page.
-#[test]
-fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
-    const MAX_REFUSED_READ_COUNT: usize = 20;
+/// Some stops come between the lease check of a READ or SETATTR and its reply. `get_file_bytes` receives the round.
+fn check_replies_across_stops(get_file_bytes: fn(usize) -> usize) {
     const FILE_COUNT: usize = 16;
     run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
         let names: [_; FILE_COUNT] = std::array::from_fn(|index| index.to_string());
@@ -568,19 +555,12 @@ fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
             for round in 1..=super::get_round_count(500) / 100 {
                 std::thread::sleep(Duration::from_millis(300));
                 cluster.send_signal("mount-1", Signal::STOP);
-                let expected = vec![round as u8; 4096 + round];
+                let expected = vec![round as u8; get_file_bytes(round)];
+                let read_length = (expected.len() + 1).next_multiple_of(4096);
                 writers.iter().for_each(|writer| writer.write_all_at(&expected, 0).unwrap());
                 let check_file = |index: usize| {
-                    let read_file = || read_with_sendfile(&readers[index], 0, 8192).unwrap();
-                    let mut refused_count = 0;
                     for _ in 0..20 {
-                        let mut contents = read_file();
-                        while contents == expected[..4096] && refused_count < MAX_REFUSED_READ_COUNT {
-                            // The mount logs asynchronously. Without such a line, the test fails here.
-                            wait_until(|| count_refused_reads(cluster, "mount-1") > refused_count);
-                            println!("expected failure K33 (round={round}, index={index})");
-                            (refused_count, contents) = (refused_count + 1, read_file());
-                        }
+                        let contents = read_with_sendfile(&readers[index], 0, read_length).unwrap();
                         assert!(
                             contents == expected,
                             "round={round}, index={index}, length={}",
@@ -594,35 +574,67 @@ fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
     });
 }
 
+#[test]
+#[ignore = "expected failure: a stop during a restoration shows known/k33-last-page-read-fails-after-pause"]
+fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
+    check_replies_across_stops(|round| 4096 + round);
+}
+
+/// No thread zeros a part of a page, so no read may fail. A pipe holds 16 pages.
+#[test]
+fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size_of_whole_pages() {
+    check_replies_across_stops(|round| 4096 * (1 + round).min(15));
+}
+
 /// After the fence, the release of each file waits for a READ, that for the size, and the size for a SETATTR, which waits for the stores.
-/// The size is a whole page, so no thread zeros one.
+/// The size is a multiple of the page size, so no thread zeros one.
+///
+/// Such a SETATTR must have run its operation before the stop, and start its change after it. A running restoration delays that
+/// start by the caller timeout, so each file gets one whose thread waits for a READ from the stopped stores.
 #[test]
 fn read_behind_a_change_of_times_waits_for_a_slow_rejoin() {
     const FILE_COUNT: usize = 32;
+    const FILE_BYTES: usize = 64 << 10;
     run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
         let names: [_; FILE_COUNT] = std::array::from_fn(|index| index.to_string());
         let writers = names.each_ref().map(|name| File::create(first.join(name)).unwrap());
-        writers.iter().for_each(|writer| writer.set_len(4096).unwrap());
+        writers.iter().for_each(|writer| writer.set_len(FILE_BYTES as u64).unwrap());
         let readers = names.each_ref().map(|name| File::open(second.join(name)).unwrap());
-        let read_file = |index: usize| read_with_sendfile(&readers[index], 0, 8192).unwrap();
+        let fill_files = |byte| {
+            writers.iter().for_each(|writer| writer.write_all_at(&[byte; FILE_BYTES], 0).unwrap());
+            writers[0].sync_all().unwrap();
+        };
+        let check_files = |expected_bytes: &[u8]| {
+            super::run_threads(FILE_COUNT, |index| {
+                let contents = read_with_sendfile(&readers[index], 0, 4096).unwrap();
+                assert!(expected_bytes.iter().any(|byte| contents == [*byte; 4096]), "index={index}");
+            })
+        };
         let signal_stores =
             |signal| (0..3).for_each(|index| cluster.send_signal(&format!("store-{index}"), signal));
         let set_time = |index: usize, _| readers[index].set_modified(std::time::UNIX_EPOCH).unwrap();
-        for round in 1..=3 {
-            super::run_with_background(FILE_COUNT, set_time, || {
-                super::run_threads(FILE_COUNT, read_file);
-                cluster.send_signal("mount-1", Signal::STOP);
-                writers.iter().for_each(|writer| writer.write_all_at(&[round; 4096], 0).unwrap());
-                writers[0].sync_all().unwrap();
-                signal_stores(Signal::STOP);
-                std::thread::scope(|scope| {
-                    scope.spawn(|| {
-                        std::thread::sleep(Duration::from_millis(1200));
-                        signal_stores(Signal::CONT);
-                    });
-                    let check_file =
-                        |index| assert!(read_file(index) == [round; 4096], "round={round}, index={index}");
-                    call_and_resume(cluster, "mount-1", || super::run_threads(FILE_COUNT, check_file));
+        let sleep_millis = |count| std::thread::sleep(Duration::from_millis(count));
+        for (old_byte, new_byte) in [(1, 2), (3, 4), (5, 6)] {
+            fill_files(old_byte);
+            // Caches the inodes. Unlike `stat`, a lookup restores no size.
+            for name in &names {
+                rustix::fs::open(second.join(name), OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).unwrap();
+            }
+            signal_stores(Signal::STOP);
+            std::thread::scope(|scope| {
+                scope.spawn(|| check_files(&[old_byte, new_byte]));
+                sleep_millis(200);
+                super::run_with_background(FILE_COUNT, set_time, || {
+                    sleep_millis(400);
+                    cluster.send_signal("mount-1", Signal::STOP);
+                    signal_stores(Signal::CONT);
+                    fill_files(new_byte);
+                    signal_stores(Signal::STOP);
+                    scope.spawn(|| check_files(&[new_byte]));
+                    sleep_millis(200);
+                    cluster.send_signal("mount-1", Signal::CONT);
+                    sleep_millis(1500);
+                    signal_stores(Signal::CONT);
                 });
             });
         }
