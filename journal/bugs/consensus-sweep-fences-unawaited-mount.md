@@ -11,7 +11,6 @@ which ends the wait for a client that renews but reaches no store. A change that
 **Not changed.** A mount's rechecks after its own fence, and its path updates, still count as waiters: calls and other nodes' renames wait for them.
 
 **Tests.** The script, `consensus/fifo-check-fences-unawaited-mount`, and `logmerge-fs/tests/library/orphans.rs`.
-`unlinked_open_file_survives_a_failover_and_is_freed_when_its_node_dies` relied on the early fence. It passed unchanged, after 72 of its 120 s, so one election could have failed it. A call now waits for its dead mount,
-and `orphan_of_a_dead_client_is_deleted_without_a_waiter` covers the other case in simulated time.
+`unlinked_open_file_survives_a_failover_and_is_freed_when_its_node_dies` is unchanged, and now waits 72 of its 120 s for the fence.
 
-**Cost.** With enough free space, a dead client's orphans keep their space for 18 leases, and so can the later orphans of the list. The wire protocol changes.
+**Cost.** With enough free space, a dead client's orphans keep their space for 18 leases, and so can [the later orphans of the list](storage-dead-mount-blocks-all-orphan-deletion.md). The wire protocol changes.

@@ -178,6 +178,7 @@ impl<'a> Evaluation<'a> {
                 });
             if let Some((_, pending)) = sufficient.filter(|_| !is_optional) {
                 pending.dependents.push(Arc::downgrade(waiter));
+                pending.is_background &= waiter.is_background;
                 continue;
             }
             let revocation_id = partition.allocate_revocation_id();
@@ -189,6 +190,7 @@ impl<'a> Evaluation<'a> {
                 sent_at: self.table.get_time(),
                 dependents: (!is_optional).then(|| Arc::downgrade(waiter)).into_iter().collect(),
                 is_awaited: is_optional,
+                is_background: waiter.is_background,
             };
             partition.revocations.insert((holder_id, revocation_id), Box::new(pending));
             let revocation = Revocation { revocation_id, required, desired, retained, requester, prefetch };

@@ -74,6 +74,8 @@ pub(super) struct PendingRevocation {
     pub dependents: Dependents,
     /// Whether `requester` still waits for this optional revocation.
     pub is_awaited: bool,
+    /// Every request in `dependents` was a background request. That stays true after their clients have left.
+    pub is_background: bool,
 }
 
 impl PendingRevocation {

@@ -415,9 +415,7 @@ impl LockTable {
                 if pending.dependents.is_empty() {
                     continue;
                 }
-                let is_background = (pending.dependents.iter())
-                    .all(|waiter| waiter.upgrade().is_some_and(|waiter| waiter.is_background));
-                let times = if is_background {
+                let times = if pending.is_background {
                     &mut status.background_revocation_times
                 } else {
                     &mut status.revocation_times

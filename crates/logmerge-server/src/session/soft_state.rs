@@ -478,11 +478,15 @@ impl SoftState {
         self.clients.values().for_each(|client| client.send_message(message.clone()));
     }
 
-    /// Asks the connected clients in turn.
+    /// Asks the connected clients in turn, except those that are late with their renewals.
     fn request_orphan_sweep(&mut self, now: Duration) {
         let next_id = ClientId(self.last_sweep.0.0 + 1);
         let mut clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
-        if let Some((client_id, client)) = clients.find(|(_, client)| client.is_connected()) {
+        let is_responsive = |client: &ClientState| {
+            let lease = client.lease.lock();
+            client.is_connected() && lease.get_age(now) <= lease.duration / 4
+        };
+        if let Some((client_id, client)) = clients.find(|(_, client)| is_responsive(client)) {
             client.send_message(ServerMessage::SweepOrphans);
             self.last_sweep = (*client_id, now);
         }

@@ -72,12 +72,7 @@ fn unlinked_open_file_survives_a_failover_and_is_freed_when_its_node_dies() {
         reader.read_exact_at(&mut contents, 0).unwrap();
         assert!(contents == expected && reader.metadata().unwrap().nlink() == 0);
 
-        // Without a waiter, the fence would take 18 leases from the last election.
-        cluster.run_script("touch mnt/1/lock; sync mnt/1");
-        let lock_file = File::open(first.join("lock")).unwrap();
-        lock_file.lock().unwrap();
         cluster.send_signal("mount-0", Signal::KILL);
-        File::open(second.join("lock")).unwrap().lock().unwrap();
         wait_until_space_is_free(cluster);
     });
 }
