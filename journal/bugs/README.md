@@ -6,8 +6,11 @@ The [known issues](../../README.md#known-issues) say which are open.
 | Entry | Scenario |
 |---|---|
 | [Segment allocations, and commits that a fence confirmed, were not witnessed](allocations-and-fences-not-witnessed.md) |  |
+| [The test of `fuse-abort` took an earlier error for the abort](checks-abort-test-took-an-early-error-for-the-abort.md) |  |
 | [The history checker required more atomicity of a cached read than is promised](checks-cached-read-reported-as-corrupt.md) |  |
+| [A child of one test kept another test's socket](checks-child-keeps-another-tests-socket.md) |  |
 | [The checkers accepted false `ENOENT`, `ESTALE`, `ENODATA` and `ENOSPC`](checks-errors-accepted-without-cause.md) |  |
+| [The old kernel's flusher committed a change that a test needed to lose](checks-guest-flusher-commits-early.md) |  |
 | [Tests had been loosened, some after a failure](checks-loosened-tests.md) |  |
 | [The old-kernel tests took over 17 minutes, and failed on a busy host](checks-old-kernel-guest-is-slow.md) |  |
 | [The fuzzers never applied a Raft command](checks-raft-commands-never-applied.md) |  |
@@ -47,6 +50,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a fence, an orphan of a lock holder overwrites the next holder's data](clients-lost-lock-orphan-overwrites.md) | `clients/lost-lock-orphan-overwrites` |
 | [A lost `fcntl` lock failed only one of its process's descriptors](clients-lost-lock-other-descriptor-writes.md) | `clients/lost-lock-other-descriptor-writes` |
 | [A reader that had lost its shared lock read a later version](clients-lost-lock-reads-new-version.md) | `clients/lost-lock-reads-new-version` |
+| [After a fence, an orphan in a lock holder's session overwrote the next holder's data](clients-lost-lock-session-orphan-overwrites.md) | `clients/lost-lock-session-orphan-overwrites` |
 | [After a fence, a child with an inherited `F_OFD_SETLK` lock overwrote the next holder's data](clients-lost-ofd-lock-overwrites.md) | `clients/lost-ofd-lock-overwrites` |
 | [After a fence, `mv` still removed empty directories, FIFOs and second links](clients-mv-removes-directories-and-links.md) | `clients/mv-removes-directories-and-links` |
 | [One `mv` between two bind mounts deleted synced sources whose copies a fence had lost](clients-mv-removes-sources-of-lost-copies.md) | `clients/mv-removes-sources-of-lost-copies` |
@@ -61,6 +65,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A remount made a `--read-only` mount writable](clients-read-only-mount-remounts-writable.md) | `clients/read-only-mount-remounts-writable` |
 | [After a fence, a copy that replaced a refused `link` published a truncated file](clients-refused-link-publishes-lost-output.md) | `clients/refused-link-publishes-lost-output` |
 | [After a read-only remount, even a refused one, each change waits for its commit](clients-refused-remount-makes-changes-slow.md) | `clients/refused-remount-makes-changes-slow` |
+| [An orphan of a job that has locked a file again gets `EIO`](clients-relocked-job-orphan-gets-eio.md) | `clients/relocked-job-orphan-gets-eio` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
 | [The removal guard refused files that the mount had created after the fence](clients-removal-guard-refuses-newer-files.md) | `clients/removal-guard-refuses-newer-files` |
 | [A process that had handled a refused removal got a second error from its next rename](clients-repeated-removal-is-followed-by-second-error.md) | `clients/repeated-removal-is-followed-by-second-error` |
@@ -76,9 +81,12 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A fence undid an acknowledged SQLite transaction](clients-sqlite-loses-transaction-in-fence.md) | `clients/sqlite-loses-transaction-in-fence` |
 | [`syncfs(2)` and plain `sync` committed nothing on a `fuseblk` mount before Linux 6.18](clients-syncfs-commits-nothing-on-old-kernels.md) |  |
 | [`touch` ended the overwrite guard of a lost copy's input](clients-touch-ends-overwrite-guard.md) | `clients/touch-ends-overwrite-guard` |
+| [`umount(2)` gives `EBUSY` in the first milliseconds of a mount](clients-umount-busy-after-start.md) | `clients/umount-busy-after-start` |
 | [`logmerge umount` failed if the mounted subdirectory had been deleted](clients-umount-fails-for-removed-subdirectory.md) | `clients/umount-fails-for-removed-subdirectory` |
 | [`umount` waited for the servers once the lease had expired, although another namespace had the file system](clients-umount-hangs-after-lease-expiry.md) | `clients/umount-hangs-after-lease-expiry` |
 | [`umount` waited for the servers although another namespace had the file system](clients-umount-hangs-without-leader.md) | `clients/umount-hangs-without-leader` |
+| [`logmerge umount` kept the mount, and named no inode, after a lost change of its root](clients-umount-keeps-mount-after-loss-in-root.md) | `clients/umount-keeps-mount-after-loss-in-root` |
+| [`umount` and SIGTERM dropped a linked `O_TMPFILE` file in an outage, and reported success](clients-umount-loses-linked-tmpfile.md) | `clients/umount-loses-linked-tmpfile` |
 | [Unmounting a new bind mount or a namespace's copy commits nothing](clients-umount-of-copy-skips-commit.md) | `clients/umount-of-copy-skips-commit` |
 | [`umount` of a `_netdev` mount committed nothing while another namespace had the file system](clients-umount-of-netdev-mount-skips-commit.md) | `clients/umount-of-netdev-mount-skips-commit` |
 | [An unmount sent `IN_CLOSE_WRITE` for a name of 256 bytes to watches of the root](clients-umount-sends-false-inotify-event.md) | `clients/umount-sends-false-inotify-event` |
@@ -87,7 +95,8 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [The watchdog mapped a library from its own mount, so every unmount failed with `EBUSY`](clients-watchdog-loads-library-from-own-mount.md) | `clients/watchdog-loads-library-from-own-mount` |
-| [The watchdog can map a library from its own mount through a symlink or `LD_PRELOAD`](clients-watchdog-loads-library-through-symlink.md) | `clients/watchdog-loads-library-through-symlink` |
+| [The watchdog can still map a library from its own mount](clients-watchdog-loads-library-through-file-symlink.md) | `clients/watchdog-loads-library-through-file-symlink` |
+| [The watchdog mapped a library from its own mount through a symlink or `LD_PRELOAD`](clients-watchdog-loads-library-through-symlink.md) | `clients/watchdog-loads-library-through-symlink` |
 | [Two nodes that wrote from mappings of each other's file waited for a timeout](clients-writes-from-mappings-stall.md) | `clients/writes-from-mappings-stall` |
 | [A dead mount keeps the leadership alternating among three partitioned ones](consensus-dead-client-and-partitions-keep-leadership-alternating.md) | `consensus/dead-client-and-partitions-keep-leadership-alternating` |
 | [Dead clients kept the leadership alternating between two partitioned ones](consensus-dead-clients-keep-leadership-alternating.md) | `consensus/dead-clients-keep-leadership-alternating` |
@@ -121,8 +130,10 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A fenced mount on a slow link never rejoined](consensus-slow-mount-never-rejoins.md) |  |
 | [On a slow uplink, a large commit record was sent again forever](consensus-slow-uplink-commit-never-finishes.md) |  |
 | [A mount is fenced shortly before most mounts have lost the leader](consensus-staggered-majority-is-fenced.md) | `consensus/staggered-majority-is-fenced` |
-| [A cut-off mount with a removed file open is fenced although no call waits for it](consensus-sweep-fences-unawaited-mount.md) | `consensus/sweep-fences-unawaited-mount` |
+| [A leader chose the wrong follower, and fenced a majority that reached the other](consensus-successor-tie-fences-majority.md) | `consensus/successor-tie-fences-majority` |
+| [Background work fenced a cut-off mount that no call waited for](consensus-sweep-fences-unawaited-mount.md) | `consensus/sweep-fences-unawaited-mount` |
 | [A server that led for the third time fenced the mounts that could not reach it](consensus-twice-returning-leader-fences-most-mounts.md) | `consensus/twice-returning-leader-fences-most-mounts` |
+| [An idle mount's unmount fenced a cut-off mount that no call waited for](consensus-umount-of-sweeper-fences-unawaited-mount.md) | `consensus/umount-of-sweeper-fences-unawaited-mount` |
 | [One flipped bit hid a whole zone whose header was lost](damaged-checksum-voids-headerless-zone.md) |  |
 | [A store that missed a restore was admitted after a later rollback](diverged-store-admitted-after-rollback.md) |  |
 | [An emptied store confirmed the log of servers on old disks](empty-witness-verifies-old-disks.md) |  |
@@ -196,6 +207,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A holder of a file lock that reached no store was never fenced](locks-flock-holder-without-stores.md) | `locks/flock-holder-without-stores` |
 | [`F_GETLK` reported part of a lock](locks-getlk-reports-unmerged-range.md) | `locks/getlk-reports-unmerged-range` |
 | [A signal in `flock(LOCK_NB)` got a healthy mount fenced](locks-killed-trylock-fences-mount.md) | `locks/killed-trylock-fences-mount` |
+| [A cancelled `File::unlock_all` kept the file lock until its client closed](locks-library-cancelled-unlock-all-leaks-lock.md) |  |
 | [An unlink deleted a file that a rejoined library client had open](locks-library-open-file-deleted-after-rejoin.md) | `locks/library-open-file-deleted-after-rejoin` |
 | [A descriptor that had lost its lock read the new version without an error](locks-lost-lock-reads-from-cache.md) | `locks/lost-lock-reads-from-cache` |
 | [One process's byte-range locks stalled every client at a failover](locks-many-range-locks-stall-cluster.md) | `locks/many-range-locks-stall-cluster` |
@@ -263,7 +275,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
 | [On overlayfs, setgid without group execute permission survived a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
 | [On a read-only mount, `getcwd` returned a temporary name during a remote exchange](names-read-only-exchange-has-temporary-name.md) | `names/read-only-exchange-has-temporary-name` |
-| [Two faults of read-only mounts](names-read-only-mount-remainders.md) |  |
+| [A read-only mount's superblock stays `rw` after a remote exchange](names-read-only-mount-remainders.md) |  |
 | [Another node's exchange with a directory without submounts detached a submount](names-remote-exchange-detaches-submount.md) | `names/remote-exchange-detaches-submount` |
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
 | [A mount that had had an overlayfs upper layer kept the space of removed files](names-removed-file-keeps-space-with-overlay.md) | `names/removed-file-keeps-space-with-overlay` |
@@ -281,10 +293,12 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An O_TMPFILE file lost its inherited ACL](names-tmpfile-loses-default-acl.md) | `names/tmpfile-loses-default-acl` |
 | [`umount` failed with `EBUSY` directly after the mount](names-umount-busy-after-mount.md) | `names/umount-busy-after-mount` |
 | [`umount(2)` gives `EBUSY` during another node's rename or `chown`](names-umount-busy-during-remote-rename.md) | `names/umount-busy-during-remote-rename` |
+| [After a `chown` whose client dies, the new owner's `fchmod` fails on other nodes](names-unannounced-chown-fails-fchmod.md) | `names/unannounced-chown-fails-fchmod` |
 | [On a mount by a user other than root, a lookup during a remote rename can detach submounts](names-unprivileged-mount-loses-submounts.md) | `names/unprivileged-mount-loses-submounts` |
 | [An open file gives `EIO` after a remote `chmod`, if its mount cannot reach it](names-unreachable-open-file-gives-eio.md) | `names/unreachable-open-file-gives-eio` |
 | [A new leader granted space that a client still held as credit](new-leader-ignores-unreported-credit.md) |  |
 | [Workers, shard servers and writers that ran through a restore acted on the restored cluster](nodes-outlive-restore.md) |  |
+| [After a small store is added, groups move back and forth while clients write](operator-added-store-never-stops-rebalancing.md) | `operator/added-store-never-stops-rebalancing` |
 | [A capacity lowered at the upgrade was accepted without room for writes](operator-capacity-lowered-at-upgrade.md) |  |
 | [A store refuses a capacity equal to the size of its `blocks` file](operator-capacity-of-block-file-is-refused.md) | `operator/capacity-of-block-file-is-refused` |
 | [A capacity that was lowered at the upgrade was not checked, and blocked every commit](operator-capacity-unchecked-at-upgrade.md) | `operator/capacity-unchecked-at-upgrade` |
@@ -309,10 +323,12 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [After a server had moved, every store was down](operator-moved-server-keeps-old-connections.md) | `operator/moved-server-keeps-old-connections` |
 | [An idle client probed the stores of an old cluster map](operator-moved-store-reported-unreachable.md) | `operator/moved-store-reported-unreachable` |
 | [A new leader did not contact stores that had moved](operator-moved-stores-block-commits-after-failover.md) | `operator/moved-stores-block-commits-after-failover` |
+| [A file that loses its name and a data block keeps the cluster degraded](operator-nameless-file-keeps-cluster-degraded.md) | `operator/nameless-file-keeps-cluster-degraded` |
 | [The cluster never became healthy after `discard-lost-metadata`](operator-never-healthy-after-discard.md) | `operator/never-healthy-after-discard` |
 | [An election hid that the servers ran on old disk copies](operator-old-server-disks-undetected-after-election.md) | `operator/old-server-disks-undetected-after-election` |
 | [`recover` did not see stores that had been added](operator-recover-ignores-added-stores.md) | `operator/recover-ignores-added-stores` |
 | [A remount failed because the previous process still had the metrics address](operator-remount-finds-metrics-address-in-use.md) | `operator/remount-finds-metrics-address-in-use` |
+| [A replaced server's old machine made its replacement seem to catch up](operator-replaced-server-flaps-health.md) | `operator/replaced-server-flaps-health` |
 | [A restored sparse file had old data in its holes](operator-restored-file-has-old-bytes-after-discard.md) | `operator/restored-file-has-old-bytes-after-discard` |
 | [Files that were restored after a discard vanished](operator-restored-files-vanish-after-discard.md) | `operator/restored-files-vanish-after-discard` |
 | [A backup that was restored on other machines stopped the running cluster](operator-rollback-of-copy-stops-original-cluster.md) | `operator/rollback-of-copy-stops-original-cluster` |
@@ -344,15 +360,18 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [On a full file system, `stat` waited until space was freed](pages-full_file_system_stalls_release.md) | `pages/full_file_system_stalls_release` |
 | [An `io_uring` read overwrote the mapped buffer of an earlier read](pages-io-uring-close-overwrites-old-buffer.md) | `pages/io-uring-close-overwrites-old-buffer` |
 | [An `io_uring` read into a shared mapping is lost](pages-io_uring_read_into_mapping_lost.md) | `pages/io_uring_read_into_mapping_lost` |
+| [At the hard backlog limit, SIGKILL does not end `msync`](pages-killed-mapper-waits-for-backlog.md) | `pages/killed-mapper-waits-for-backlog` |
 | [In legacy mode, `pread` and `pwrite` of one page deadlocked](pages-legacy_read_write_deadlock.md) | `pages/legacy_read_write_deadlock` |
 | [In legacy mode, a stopped mount served a modified page past its lease](pages-legacy_sendfile_stale_after_stop.md) | `pages/legacy_sendfile_stale_after_stop` |
 | [With `--local-posix-locks`, a full file system still reverted SQLite's WAL index](pages-local-locks-revert-wal-index.md) | `pages/local-locks-revert-wal-index` |
 | [A write that a fence had discarded stayed readable](pages-lost_write_stays_cached.md) | `pages/lost_write_stays_cached` |
 | [`msync` succeeded although a fence had discarded the caller's store](pages-msync_succeeds_after_lost_store.md) | `pages/msync_succeeds_after_lost_store` |
 | [Punched bytes came back](pages-punched_data_returns.md) | `pages/punched_data_returns` |
+| [A cached read failed with `ETIMEDOUT` while a change of times waited for a rejoin](pages-read-times-out-behind-setattr.md) |  |
 | [A direct read from another mount into a shared mapping was lost](pages-read_from_another_mount_into_mapping_lost.md) | `pages/read_from_another_mount_into_mapping_lost` |
 | [A `read` into a shared mapping lost its data](pages-read_into_mapping_lost.md) | `pages/read_into_mapping_lost` |
 | [Readahead of 3,000 changed files hung a mount](pages-readahead_of_many_files_hangs_mount.md) | `pages/readahead_of_many_files_hangs_mount` |
+| [Reads and `futimens` hung after a fence during a restoration of the size](pages-reads-hang-after-fence-during-restoration.md) |  |
 | [A durable rename lacked the stores that preceded it](pages-renamed_file_lacks_mapped_stores.md) | `pages/renamed_file_lacks_mapped_stores` |
 | [Readers of a mapping got `SIGBUS` after a server outage](pages-sigbus_after_server_outage.md) | `pages/sigbus_after_server_outage` |
 | [SIGTERM discarded modified pages, and the mount exited with 0](pages-sigterm_drops_mapped_stores.md) | `pages/sigterm_drops_mapped_stores` |
@@ -366,6 +385,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A thread that waited in `open(O_CREAT)` stalled calls on another file](pages-waiting-creator-stalls-other-calls.md) | `pages/waiting-creator-stalls-other-calls` |
 | [A prefetch through a write-only descriptor made the mount spin](pages-write_hangs_after_fadvise.md) | `pages/write_hangs_after_fadvise` |
 | [`sendfile` returned zeros after an append raced a remote truncation](pages-write_reads_as_zeros_after_truncation.md) | `pages/write_reads_as_zeros_after_truncation` |
+| [In a store outage, SIGKILL does not end a write that overlaps an unanswered page read](pages-writer-is-unkillable-behind-page-read.md) | `pages/writer-is-unkillable-behind-page-read` |
 | [The append barrier stalled both nodes beside `setxattr` or a zeroed range](programs-append-barrier-stalls-with-setxattr.md) |  |
 | [`O_DIRECT` writers on two nodes stalled for 1.25 s at a time](programs-direct-writers-stall.md) | `programs/direct-writers-stall` |
 | [The last process of a mount namespace waited forever for its own DESTROY](programs-killed-mount-hangs-in-namespace-exit.md) | `programs/killed-mount-hangs-in-namespace-exit` |
@@ -388,6 +408,9 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [One unreadable sector failed every write of a store](storage-bad-sector-at-append-offset-stops-store.md) | `storage/bad-sector-at-append-offset-stops-store` |
 | [A bad sector in the emptiest zone failed every write of a store](storage-bad-sector-blocks-compaction.md) |  |
 | [A worker that could not reach the stores stopped merging for library clients](storage-cut-off-worker-stops-merging.md) | `storage/cut-off-worker-stops-merging` |
+| [A dead mount keeps other nodes' removed files from being freed for 18 leases](storage-dead-mount-blocks-all-orphan-deletion.md) | `storage/dead-mount-blocks-all-orphan-deletion` |
+| [A write got ENOSPC although a dead mount's removed file filled the file system](storage-dead-opener-gives-enospc.md) | `storage/dead-opener-gives-enospc` |
+| [One store with a hung disk keeps an emptied file system full](storage-hung-store-keeps-file-system-full.md) | `storage/hung-store-keeps-file-system-full` |
 | [With large nodes, a full file system never freed space](storage-large-parent-stops-merging.md) | `storage/large-parent-stops-merging` |
 | [A read of an often appended file searched the whole backlog](storage-lookup-reads-whole-backlog.md) | `storage/lookup-reads-whole-backlog` |
 | [A cold read of any chunk but a file's first searched the backlog](storage-middle-chunk-lookup-reads-whole-backlog.md) | `storage/middle-chunk-lookup-reads-whole-backlog` |
@@ -401,6 +424,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [The scrub could not rewrite an unreadable zone header](storage-scrub-leaves-unreadable-zone-headers.md) | `storage/scrub-leaves-unreadable-zone-headers` |
 | [One flipped bit in a zone header voided the zone](storage-scrub-skips-zone-headers.md) | `storage/scrub-skips-zone-headers` |
 | [A store that was shrunk to its file size could never write](storage-shrunk-store-cannot-write.md) | `storage/shrunk-store-cannot-write` |
+| [One slow store fills with dead blocks, so an empty file system gives `ENOSPC`](storage-slow-store-fills-file-system.md) | `storage/slow-store-fills-file-system` |
 | [Adjacent small holes became data](storage-small-holes-fill-reserves.md) | `storage/small-holes-fill-reserves` |
 | [With a small store and a high `dirty_limit`, a commit was retried without end](storage-small-segments-block-large-commit.md) | `storage/small-segments-block-large-commit` |
 | [A store panicked when its disk returned old zones](storage-stale-zone-panics-store.md) | `storage/stale-zone-panics-store` |

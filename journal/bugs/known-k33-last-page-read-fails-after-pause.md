@@ -27,6 +27,8 @@ The `ETIMEDOUT` of the same report came from a wait cycle with a write, which is
 **Without a pause.** The script's control failed too, at its lease of 1 s and a load average of 300: a release gave up on a restoring thread after an eighth of the lease. It now waits up to a whole lease for a thread
 that has been given a size (`pages/release-abandons-restoring-thread`, which fails without that wait). The caller of a SETATTR still has only that eighth, and the control still failed in 1 of 2 runs at a load average of 130. One run at the default lease passed.
 
+A tester (a model) also saw it as a `pread` that ends before the last page, and in three readers of one file over 2 s. With whole pages, no read failed in 30 faults.
+
 **It failed CI.** `posix::lease_expiry::reply_that_a_stop_has_delayed_restores_no_old_page_or_size` was known to meet this bug in 2 of 16 runs at a load average above 100. That was left as it was, and the test then failed a CI run, whose output
 did not keep the message. At load averages of 300 to 470 it failed 10 of 144 runs: 7 from this bug, and 3 from [another](pages-read-times-out-behind-setattr.md).
 
@@ -43,4 +45,4 @@ On a busy host the release ends about 270 ms later and makes the size unbounded 
 and that a tolerance in a passing test is no expected failure.
 
 **The tests now.** The original keeps its workload and its assertions, and is marked as an expected failure with `#[ignore]`. `reply_that_a_stop_has_delayed_restores_no_old_page_or_size_of_whole_pages` runs the same steps on sizes that are multiples of a page,
-which this bug cannot affect, and accepts no error. That reader also found that the original rarely detects a watchdog that cancels no reply.
+which this bug cannot affect, and accepts no error. Another reader (a model) noted that this one checks no partial page, so the tolerant form runs beside it. Together they are less strict than the original: only the expected failures show a refusal of a last page. The first reader also found that the original rarely detects a watchdog that cancels no reply.

@@ -1,7 +1,8 @@
 """If LD_LIBRARY_PATH reaches the mount through a symlink, the watchdog maps libgcc_s from it, and unmounts fail with EBUSY.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--preload]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--preload] [--file-symlink]
 With --control, LD_LIBRARY_PATH has the direct path. --preload names the library in LD_PRELOAD instead, by its direct path.
+With --file-symlink the directory is local, and only its library is a symlink.
 """
 
 import os
@@ -26,6 +27,9 @@ def run_test(binary, directory, is_control):
     variables = {"LD_LIBRARY_PATH": f"{mount_point if is_control else directory}/conda/lib"}
     if "--preload" in sys.argv:
         variables = {"LD_PRELOAD": f"{mount_point}/conda/lib/libgcc_s.so.1"}
+    if "--file-symlink" in sys.argv and not is_control:
+        (directory / "libgcc_s.so.1").symlink_to(mount_point / "conda/lib/libgcc_s.so.1")
+        variables = {"LD_LIBRARY_PATH": str(directory)}
     command = [binary, "mount", "--config", cluster.config_path, mount_point]
     subprocess.Popen(command, env=os.environ | variables, stderr=subprocess.DEVNULL)
     require(wait_until(lambda: is_mount_point(mount_point), 30), "the mount did not appear")

@@ -536,8 +536,18 @@ fn append_completes_after_an_outage_in_which_the_previous_appender_is_killed() {
     });
 }
 
+/// Counts the READ requests of this thread that `node` has failed as `known/k33-last-page-read-fails-after-pause` describes.
+fn count_refused_reads(cluster: &Cluster, node: &str) -> usize {
+    let thread_field = format!(r#""thread_id":{},"#, rustix::thread::gettid().as_raw_pid());
+    let is_refusal =
+        |line: &&str| line.contains("is applying an outdated size") && line.contains(&thread_field);
+    fs::read_to_string(cluster.get_path(node).join("log")).unwrap().lines().filter(is_refusal).count()
+}
+
 /// Some stops come between the lease check of a READ or SETATTR and its reply. `get_file_bytes` receives the round.
-fn check_replies_across_stops(get_file_bytes: fn(usize) -> usize) {
+///
+/// In each round, a thread repeats up to `max_refusal_count` reads that return only the new first page, one for each logged refusal.
+fn check_replies_across_stops(get_file_bytes: fn(usize) -> usize, max_refusal_count: usize) {
     const FILE_COUNT: usize = 16;
     run_in_each_kernel_mode("--set lease=2s", |cluster, [first, second, _]| {
         let names: [_; FILE_COUNT] = std::array::from_fn(|index| index.to_string());
@@ -559,8 +569,15 @@ fn check_replies_across_stops(get_file_bytes: fn(usize) -> usize) {
                 let read_length = (expected.len() + 1).next_multiple_of(4096);
                 writers.iter().for_each(|writer| writer.write_all_at(&expected, 0).unwrap());
                 let check_file = |index: usize| {
+                    let read_file = || read_with_sendfile(&readers[index], 0, read_length).unwrap();
+                    let mut refusal_count = 0;
                     for _ in 0..20 {
-                        let contents = read_with_sendfile(&readers[index], 0, read_length).unwrap();
+                        let mut contents = read_file();
+                        while refusal_count < max_refusal_count && contents == expected[..4096] {
+                            // The mount logs asynchronously. Without such a line, the test fails here.
+                            wait_until(|| count_refused_reads(cluster, "mount-1") > refusal_count);
+                            (refusal_count, contents) = (refusal_count + 1, read_file());
+                        }
                         assert!(
                             contents == expected,
                             "round={round}, index={index}, length={}",
@@ -577,13 +594,19 @@ fn check_replies_across_stops(get_file_bytes: fn(usize) -> usize) {
 #[test]
 #[ignore = "expected failure: a stop during a restoration shows known/k33-last-page-read-fails-after-pause"]
 fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
-    check_replies_across_stops(|round| 4096 + round);
+    check_replies_across_stops(|round| 4096 + round, 0);
+}
+
+/// Checks the partial last page while the test above is an expected failure. It cannot detect a false refusal.
+#[test]
+fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size_apart_from_refused_reads() {
+    check_replies_across_stops(|round| 4096 + round, 20);
 }
 
 /// No thread zeros a part of a page, so no read may fail. A pipe holds 16 pages.
 #[test]
 fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size_of_whole_pages() {
-    check_replies_across_stops(|round| 4096 * (1 + round).min(15));
+    check_replies_across_stops(|round| 4096 * (1 + round).min(15), 0);
 }
 
 /// After the fence, the release of each file waits for a READ, that for the size, and the size for a SETATTR, which waits for the stores.
