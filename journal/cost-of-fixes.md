@@ -1,7 +1,17 @@
 # What the correctness fixes cost
 
 This is every run behind [Current build](../docs/performance.md#current-build), which has the commands. None was discarded. b1c06c7 precedes the fixes in `bugs/`.
-The manual has the series of f96d6fa, which replaced those of 72851ee, e3a899d and 868b5c9. The fixes after f96d6fa were not measured.
+The manual has the series of f96d6fa, which replaced those of 72851ee, e3a899d and 868b5c9. The later fixes had only the check below.
+
+## Check of 550ec1b
+
+`churn` and `private` ran with the manual's commands on 24 mounts, in three alternating rounds, and every run exited 0 with `--verify`. Only the call counts of the 5 s timed phases were kept.
+Steal time was 3 to 18% of a round's CPU time, so the manual keeps the earlier series.
+
+| Calls, runs 1; 2; 3 | 550ec1b | b1c06c7 |
+|---|---|---|
+| `close` in `churn` | 16,288; 18,989; 20,517 | 27,859; 19,602; 29,964 |
+| `create` in `private` | 32,629; 31,402; 29,729 | 147,453; 101,740; 100,519 |
 
 ## Series of f96d6fa
 

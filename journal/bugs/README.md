@@ -133,6 +133,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A leader chose the wrong follower, and fenced a majority that reached the other](consensus-successor-tie-fences-majority.md) | `consensus/successor-tie-fences-majority` |
 | [Background work fenced a cut-off mount that no call waited for](consensus-sweep-fences-unawaited-mount.md) | `consensus/sweep-fences-unawaited-mount` |
 | [A server that led for the third time fenced the mounts that could not reach it](consensus-twice-returning-leader-fences-most-mounts.md) | `consensus/twice-returning-leader-fences-most-mounts` |
+| [The unmount of a file's remover fenced a cut-off mount](consensus-umount-of-remover-fences-unawaited-mount.md) | `consensus/umount-of-remover-fences-unawaited-mount` |
 | [An idle mount's unmount fenced a cut-off mount that no call waited for](consensus-umount-of-sweeper-fences-unawaited-mount.md) | `consensus/umount-of-sweeper-fences-unawaited-mount` |
 | [One flipped bit hid a whole zone whose header was lost](damaged-checksum-voids-headerless-zone.md) |  |
 | [A store that missed a restore was admitted after a later rollback](diverged-store-admitted-after-rollback.md) |  |
@@ -429,6 +430,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [With a small store and a high `dirty_limit`, a commit was retried without end](storage-small-segments-block-large-commit.md) | `storage/small-segments-block-large-commit` |
 | [A store panicked when its disk returned old zones](storage-stale-zone-panics-store.md) | `storage/stale-zone-panics-store` |
 | [Commits that waited for the witnesses' disks got their mount fenced](storage-stalled-witness-disks-fence-mount.md) | `storage/stalled-witness-disks-fence-mount` |
+| [Mounts without stores use up the sweeps, and a write gets `ENOSPC`](storage-sweepers-without-stores-give-enospc.md) | `storage/sweepers-without-stores-give-enospc` |
 | [A store never rewrote an unreadable `log-position`, and counted as healthy](storage-unreadable-log-position-blocks-commits.md) | `storage/unreadable-log-position-blocks-commits` |
 | [A store that ran through a restore confirmed an abandoned block](store-confirms-abandoned-block.md) |  |
 | [Prefetches kept the kernel from sending a writeback](stress-background-queue-deadlock.md) | `stress/background-queue-deadlock` |

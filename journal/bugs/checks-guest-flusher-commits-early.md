@@ -9,3 +9,4 @@ No script. A developer (a model) saw `posix::contents::fenced_mount_reports_its_
 **Failed attempt.** With `vm.dirty_writeback_centisecs=0`, each device was written dozens of times after its mount.
 
 **Fix.** `scripts/run-in-guest` sets that timer to an hour. The tests of `umount` and `syncfs` there can no longer pass through such a commit either.
+A second reader (a model) noted that no test then had periodic writebacks, so `mappings_on_several_nodes_lose_no_store` keeps the default.

@@ -6,4 +6,7 @@ A tester (a model) found it with `operator/replaced-server-flaps-health`. Up to 
 
 **Fix.** Only an incarnation's first probe replaces another id, so a restart is noticed as early as before. The old machine still affects `status` for one round of probes each time it starts.
 
-**Test.** The script. **Cost.** None.
+**Test.** The script. It needs one clean period of five, so that a busy host cannot fail it, and the tester's original needed all five. A second reader (a model) rated that as less strict: it fails on the unfixed build, but would miss rarer flapping.
+The original passed 3 of 3 runs with the fix.
+
+**Cost.** None.

@@ -161,10 +161,17 @@ impl Orphans {
         }
     }
 
+    /// Leaves the remaining orphans to the sweeper if one takes a quarter of a lease, as with the lock of a silent client.
     pub async fn reclaim_tracked(&self, client: &Client) {
         let tracked = std::mem::take(&mut *self.tracked.write());
+        let duration = client.transport().environment().settings.lease / 4;
         for inode in tracked {
-            let _ = reclaim_or_postpone(client, inode).await;
+            if tokio::time::timeout(duration, run_in_background(reclaim_or_postpone(client, inode)))
+                .await
+                .is_err()
+            {
+                return;
+            }
         }
     }
 }
