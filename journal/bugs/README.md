@@ -68,6 +68,7 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [An orphan of a job that has locked a file again gets `EIO`](clients-relocked-job-orphan-gets-eio.md) | `clients/relocked-job-orphan-gets-eio` |
 | [A permission refresh unhashed a renamed working directory](clients-remote-chmod-unhashes-moved-directory.md) | `clients/remote-chmod-unhashes-moved-directory` |
 | [The removal guard refused files that the mount had created after the fence](clients-removal-guard-refuses-newer-files.md) | `clients/removal-guard-refuses-newer-files` |
+| [A removed file delays the last commit past a short shutdown timeout](clients-removed-file-delays-last-commit.md) | `clients/removed-file-delays-last-commit` |
 | [A process that had handled a refused removal got a second error from its next rename](clients-repeated-removal-is-followed-by-second-error.md) | `clients/repeated-removal-is-followed-by-second-error` |
 | [After a fence, a directory failed to open although its repeated rename had succeeded](clients-repeated-rename-fails-directory-open.md) | `clients/repeated-rename-fails-directory-open` |
 | [A second fence made the first one's guard refuse newer files](clients-second-fence-guards-newer-files.md) | `clients/second-fence-guards-newer-files` |
@@ -413,6 +414,8 @@ The [known issues](../../README.md#known-issues) say which are open.
 | [A write got ENOSPC although a dead mount's removed file filled the file system](storage-dead-opener-gives-enospc.md) | `storage/dead-opener-gives-enospc` |
 | [One store with a hung disk keeps an emptied file system full](storage-hung-store-keeps-file-system-full.md) | `storage/hung-store-keeps-file-system-full` |
 | [With large nodes, a full file system never freed space](storage-large-parent-stops-merging.md) | `storage/large-parent-stops-merging` |
+| [The last unmount leaves a part of a large removed file](storage-last-unmount-keeps-large-removed-file.md) | `storage/last-unmount-keeps-large-removed-file` |
+| [The last unmount leaves a removed file whose lock a dead mount has](storage-last-unmount-keeps-removed-files.md) | `storage/last-unmount-keeps-removed-files` |
 | [A read of an often appended file searched the whole backlog](storage-lookup-reads-whole-backlog.md) | `storage/lookup-reads-whole-backlog` |
 | [A cold read of any chunk but a file's first searched the backlog](storage-middle-chunk-lookup-reads-whole-backlog.md) | `storage/middle-chunk-lookup-reads-whole-backlog` |
 | [Stores of the documented minimum size could not be mounted](storage-minimum-capacity-cannot-mount.md) | `storage/minimum-capacity-cannot-mount` |
