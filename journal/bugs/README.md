@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says how a bug showed, its cause, the fix, the failed attempts, the test and the cost. The testers are models.
-The [known issues](../../README.md#known-issues) say which are open.
+The [known issues](../../docs/using/known-issues.md) say which are open.
 
 | Entry | Scenario |
 |---|---|
