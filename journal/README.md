@@ -36,7 +36,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | Entry | Decision | Outcome | In use |
 |---|---|---|---|
 | [fuse-adapter](fuse-adapter.md) | Start without TTLs, and keep FLUSH for POSIX locks | 51 requests per file | Partly. Caching came later |
-| [kernel-metadata-cache](kernel-metadata-cache.md) | Short TTLs under locks; no cached listings or absent names | 51 to about 12 requests per file | No: it [gave old answers](bugs/names-k1-changing-mount-answers-from-cache.md) |
+| [kernel-metadata-cache](kernel-metadata-cache.md) | Short TTLs under locks; no cached listings or absent names | 51 to about 12 requests per file | No: it [gave old answers](bugs/names-changing-mount-answers-from-cache.md) |
 | [fuse-thread-placement](fuse-thread-placement.md) | Serve a busy caller on its own core | Its requests wake no other core | Yes |
 | [fuse-threads](fuse-threads.md) | One thread reads requests, and idle ones park | With parallel operations, 3x for 16 callers; no gain shown on 24 mounts | Yes |
 | [posix-across-mounts](posix-across-mounts.md) | No timeout for writeback; modifiable pages need the exclusive lock | A late writeback no longer overwrites a remote write | Yes |

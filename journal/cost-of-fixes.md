@@ -247,7 +247,7 @@ of the load generator. The next table includes it, and it is the maximum in ever
 ### Conclusions
 
 - Rates on 24 mounts fell by 34 to 71%, and that of `append` by 97%. The ranges of the sequential write overlap.
-- No fix was measured alone, and nothing was profiled or tuned. The probable causes are the removal of [the kernel's name and attribute cache](bugs/names-k1-changing-mount-answers-from-cache.md)
+- No fix was measured alone, and nothing was profiled or tuned. The probable causes are the removal of [the kernel's name and attribute cache](bugs/names-changing-mount-answers-from-cache.md)
   and, for `append`, of [append forwarding](bugs/locks-delegate-reads-stale-log.md).
 - b1c06c7 also finished `churn --observers`. So these runs do not reproduce [the stall on 1,000 mounts](thousand-mounts.md), and do not show that it is fixed.
 - MooseFS, mdtest, the cwltool and Toil traces and separate machines were not run again. The figures that left the manual are in [one-host-0.2.0.md](one-host-0.2.0.md).

@@ -1,8 +1,8 @@
 # Which calls commit before they return
 
 A call succeeds up to 2 s before its commit. A fence in between undoes it while programs keep running, and they then act on a result that no longer exists:
-they [remove the input of a lost copy](bugs/known-k13-other-session-removes-input.md), or [report a lost SQLite transaction](bugs/clients-sqlite-loses-transaction-in-fence.md).
-And where the kernel forwards no `syncfs` or `umount2`, [those calls cannot close the gap](bugs/known-k12-system-calls-commit-nothing.md).
+they [remove the input of a lost copy](bugs/clients-other-session-removes-input.md), or [report a lost SQLite transaction](bugs/clients-sqlite-loses-transaction-in-fence.md).
+And where the kernel forwards no `syncfs` or `umount2`, [those calls cannot close the gap](bugs/clients-system-calls-commit-nothing.md).
 
 | Option | Outcome |
 |---|---|

@@ -157,47 +157,47 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`sendfile` after `open` missed an append that `stat` had shown](history-sendfile-after-open-misses-append.md) | `history/sendfile-after-open-misses-append` |
 | [`sendfile` missed a running change that `pread` had returned](history-sendfile-misses-running-change.md) | `history/sendfile-misses-running-change` |
 | [A store with a hung disk was briefly shown as down](hung-disk-shown-as-down.md) |  |
-| [After a clock jump, all file times stayed in the future](known-k10-file-times-stay-in-future.md) | `known/k10-file-times-stay-in-future` |
-| [`sync -f` and `umount` succeeded without a commit](known-k12-syncfs-and-umount-commit-nothing.md) | `known/k12-syncfs-and-umount-commit-nothing` |
-| [`syncfs(2)` and `umount2(2)` succeeded without a commit on some mounts](known-k12-system-calls-commit-nothing.md) | `known/k12-system-calls-commit-nothing` |
-| [After a fence, `cp a b && rm a` lost both files](known-k13-copy-then-remove-loses-both.md) | `known/k13-copy-then-remove-loses-both` |
-| [After a fence, another node removes the input of a lost copy](known-k13-other-node-removes-input.md) | `known/k13-other-node-removes-input` |
-| [After a fence, another login session removed the input of a lost copy](known-k13-other-session-removes-input.md) | `known/k13-other-session-removes-input` |
-| [After a fence, a process overwrote the input of its own lost copy](known-k13-process-overwrites-own-input.md) | `known/k13-process-overwrites-own-input` |
-| [Servers on old disk copies served old data while the stores were down](known-k14-old-servers-serve-without-stores.md) | `known/k14-old-servers-serve-without-stores` |
-| [A second recovery asked for no confirmation and lost a synced file](known-k14-two-recoveries-lose-commits.md) | `known/k14-two-recoveries-lose-commits` |
-| [Servers on a recent disk copy lost acknowledged commits and reported health](known-k14-young-disk-copy-undetected.md) | `known/k14-young-disk-copy-undetected` |
-| [After a rollback on a slow clock, a running mount could never commit](known-k15-rollback-with-slow-clock.md) | `known/k15-rollback-with-slow-clock` |
-| [Writes after a rollback destroyed files that were still recoverable](known-k15-write-after-rollback-destroys-files.md) | `known/k15-write-after-rollback-destroys-files` |
+| [After a clock jump, all file times stayed in the future](times-file-times-stay-in-future.md) | `times/file-times-stay-in-future` |
+| [`sync -f` and `umount` succeeded without a commit](clients-syncfs-and-umount-commit-nothing.md) | `clients/syncfs-and-umount-commit-nothing` |
+| [`syncfs(2)` and `umount2(2)` succeeded without a commit on some mounts](clients-system-calls-commit-nothing.md) | `clients/system-calls-commit-nothing` |
+| [After a fence, `cp a b && rm a` lost both files](clients-copy-then-remove-loses-both.md) | `clients/copy-then-remove-loses-both` |
+| [After a fence, another node removes the input of a lost copy](clients-other-node-removes-input.md) | `clients/other-node-removes-input` |
+| [After a fence, another login session removed the input of a lost copy](clients-other-session-removes-input.md) | `clients/other-session-removes-input` |
+| [After a fence, a process overwrote the input of its own lost copy](clients-process-overwrites-own-input.md) | `clients/process-overwrites-own-input` |
+| [Servers on old disk copies served old data while the stores were down](operator-old-servers-serve-without-stores.md) | `operator/old-servers-serve-without-stores` |
+| [A second recovery asked for no confirmation and lost a synced file](operator-two-recoveries-lose-commits.md) | `operator/two-recoveries-lose-commits` |
+| [Servers on a recent disk copy lost acknowledged commits and reported health](operator-young-disk-copy-undetected.md) | `operator/young-disk-copy-undetected` |
+| [After a rollback on a slow clock, a running mount could never commit](operator-rollback-with-slow-clock.md) | `operator/rollback-with-slow-clock` |
+| [Writes after a rollback destroyed files that were still recoverable](operator-write-after-rollback-destroys-files.md) | `operator/write-after-rollback-destroys-files` |
 | [A client was fenced if a store request was queued for 30 leases](known-k16-queued-store-request-fences-client.md) |  |
-| [A mount that got its new credentials late lost its uncommitted writes](known-k16-slow-rotation-fences-mount.md) | `known/k16-slow-rotation-fences-mount` |
-| [A new leader fenced a silent client that nobody waited for](known-k16-slow-rotation-fences-unawaited-mount.md) | `known/k16-slow-rotation-fences-unawaited-mount` |
-| [The watchdog kills a mount that a debugger or a cgroup freezer has stopped](known-k16-watchdog-kills-traced-mount.md) | `known/k16-watchdog-kills-traced-mount` |
+| [A mount that got its new credentials late lost its uncommitted writes](operator-slow-rotation-fences-mount.md) | `operator/slow-rotation-fences-mount` |
+| [A new leader fenced a silent client that nobody waited for](operator-slow-rotation-fences-unawaited-mount.md) | `operator/slow-rotation-fences-unawaited-mount` |
+| [The watchdog kills a mount that a debugger or a cgroup freezer has stopped](clients-watchdog-kills-traced-mount.md) | `clients/watchdog-kills-traced-mount` |
 | [The item count was not checked for a replanned round with intermediate trees](known-k17-replanned-round-is-not-counted.md) |  |
-| [A replaced ACL granted access after a delayed GETATTR](known-k19-old-acl-after-delayed-getattr.md) | `known/k19-old-acl-after-delayed-getattr` |
-| [A cached read through a passed descriptor returned zeros past the old end](known-k2-passed-descriptor-reads-zeros.md) | `known/k2-passed-descriptor-reads-zeros` |
-| [`sendfile` through a passed descriptor returned zeros past the old end](known-k2-passed-descriptor-sends-zeros.md) | `known/k2-passed-descriptor-sends-zeros` |
+| [A replaced ACL granted access after a delayed GETATTR](names-old-acl-after-delayed-getattr.md) | `names/old-acl-after-delayed-getattr` |
+| [A cached read through a passed descriptor returned zeros past the old end](pages-passed-descriptor-reads-zeros.md) | `pages/passed-descriptor-reads-zeros` |
+| [`sendfile` through a passed descriptor returned zeros past the old end](pages-passed-descriptor-sends-zeros.md) | `pages/passed-descriptor-sends-zeros` |
 | [A permission refresh that timed out was never repeated](known-k20-permission-refresh-gives-up.md) |  |
-| [A client that could not reach a shard host waited without limit](known-k22-one-client-cannot-reach-shard-host.md) | `known/k22-one-client-cannot-reach-shard-host` |
-| [A client that was cut off from the stores had no deadline](known-k23-stuck-client-blocks-during-partial-outage.md) | `known/k23-stuck-client-blocks-during-partial-outage` |
-| [Calls can hang after all processes of a mount were killed](known-k24-all-mount-processes-killed.md) | `known/k24-all-mount-processes-killed` |
-| [Calls hung after a mount was killed together with its watchdog](known-k24-killed-mount-and-watchdog-hang.md) | `known/k24-killed-mount-and-watchdog-hang` |
-| [`FALLOC_FL_ZERO_RANGE` and a cached read waited three leases](known-k26-zero-range-stalls-cached-read.md) | `known/k26-zero-range-stalls-cached-read` |
-| [A block with a bad sector on every replica blocked its reader](known-k27-unreadable-block-blocks-reader.md) | `known/k27-unreadable-block-blocks-reader` |
-| [With only library clients, nothing merged](known-k29-library-clients-never-merge.md) | `known/k29-library-clients-never-merge` |
-| [A delayed `lseek(SEEK_END)` returned a size near 2^63](known-k3-delayed-lseek-returns-unbounded-size.md) | `known/k3-delayed-lseek-returns-unbounded-size` |
+| [A client that could not reach a shard host waited without limit](locks-one-client-cannot-reach-shard-host.md) | `locks/one-client-cannot-reach-shard-host` |
+| [A client that was cut off from the stores had no deadline](locks-stuck-client-blocks-during-partial-outage.md) | `locks/stuck-client-blocks-during-partial-outage` |
+| [Calls can hang after all processes of a mount were killed](clients-all-mount-processes-killed.md) | `clients/all-mount-processes-killed` |
+| [Calls hung after a mount was killed together with its watchdog](clients-killed-mount-and-watchdog-hang.md) | `clients/killed-mount-and-watchdog-hang` |
+| [`FALLOC_FL_ZERO_RANGE` and a cached read waited three leases](pages-zero-range-stalls-cached-read.md) | `pages/zero-range-stalls-cached-read` |
+| [A block with a bad sector on every replica blocked its reader](storage-unreadable-block-blocks-reader.md) | `storage/unreadable-block-blocks-reader` |
+| [With only library clients, nothing merged](storage-library-clients-never-merge.md) | `storage/library-clients-never-merge` |
+| [A delayed `lseek(SEEK_END)` returned a size near 2^63](pages-delayed-lseek-returns-unbounded-size.md) | `pages/delayed-lseek-returns-unbounded-size` |
 | [The leader's memory grew under hand-offs](known-k31-leader-memory-grows.md) |  |
-| [A read of the last page fails once after the mount was paused](known-k33-last-page-read-fails-after-pause.md) | `known/k33-last-page-read-fails-after-pause` |
-| [A mapping on a covered or detached mount raised `SIGBUS` after another node's write](known-k36-detached-mount-raises-sigbus.md) | `known/k36-detached-mount-raises-sigbus` |
-| [The last page of a mapping on a covered or detached mount raises `SIGBUS`](known-k36-last-page-raises-sigbus.md) | `known/k36-last-page-raises-sigbus` |
-| [A write through `io_uring` at the old end of a file fails with `EINTR`](known-k37-io-uring-write-fails-with-eintr.md) | `known/k37-io-uring-write-fails-with-eintr` |
-| [`fflush` failed with `EINTR` and dropped a line](known-k37-stdio-write-fails-with-eintr.md) | `known/k37-stdio-write-fails-with-eintr` |
-| [An append under a finite `RLIMIT_FSIZE` gets `SIGXFSZ` in an outage or after another node's change](known-k38-append-gets-sigxfsz.md) | `known/k38-append-gets-sigxfsz` |
-| [One segment filled a small store, and caused an early `ENOSPC`](known-k39-small-store-causes-early-enospc.md) | `known/k39-small-store-causes-early-enospc` |
-| [The append of a killed process followed a rewrite of its file](known-k4-killed-append-follows-rewrite.md) | `known/k4-killed-append-follows-rewrite` |
-| [`status` did not show a client that could not reach one store](known-k40-status-misses-client-without-store.md) | `known/k40-status-misses-client-without-store` |
-| [`getcwd` and `..` missed a rename on a covered mount, and after a fence](known-k5-getcwd-and-parent-are-old.md) | `known/k5-getcwd-and-parent-are-old` |
-| [With many open files, the watchdog finishes after the fence](known-k9-late-watchdog-false-end-of-file.md) | `known/k9-late-watchdog-false-end-of-file` |
+| [A read of the last page fails once after the mount was paused](pages-last-page-read-fails-after-pause.md) | `pages/last-page-read-fails-after-pause` |
+| [A mapping on a covered or detached mount raised `SIGBUS` after another node's write](pages-detached-mount-raises-sigbus.md) | `pages/detached-mount-raises-sigbus` |
+| [The last page of a mapping on a covered or detached mount raises `SIGBUS`](pages-last-page-raises-sigbus.md) | `pages/last-page-raises-sigbus` |
+| [A write through `io_uring` at the old end of a file fails with `EINTR`](programs-io-uring-write-fails-with-eintr.md) | `programs/io-uring-write-fails-with-eintr` |
+| [`fflush` failed with `EINTR` and dropped a line](programs-stdio-write-fails-with-eintr.md) | `programs/stdio-write-fails-with-eintr` |
+| [An append under a finite `RLIMIT_FSIZE` gets `SIGXFSZ` in an outage or after another node's change](programs-append-gets-sigxfsz.md) | `programs/append-gets-sigxfsz` |
+| [One segment filled a small store, and caused an early `ENOSPC`](storage-small-store-causes-early-enospc.md) | `storage/small-store-causes-early-enospc` |
+| [The append of a killed process followed a rewrite of its file](locks-killed-append-follows-rewrite.md) | `locks/killed-append-follows-rewrite` |
+| [`status` did not show a client that could not reach one store](operator-status-misses-client-without-store.md) | `operator/status-misses-client-without-store` |
+| [`getcwd` and `..` missed a rename on a covered mount, and after a fence](names-getcwd-and-parent-are-old.md) | `names/getcwd-and-parent-are-old` |
+| [With many open files, the watchdog finishes after the fence](pages-late-watchdog-false-end-of-file.md) | `pages/late-watchdog-false-end-of-file` |
 | [The library's `commit` succeeded after `close`](library-commit-after-close.md) |  |
 | [The library's `remove_file("g/.")` deleted the file `g`](library-path-suffix-ignored.md) |  |
 | [Repeated non-blocking lock attempts fenced a holder that was cut off from the stores](lock-polling-fences-holder.md) |  |
@@ -239,7 +239,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`getcwd` is old on a fenced mount](names-getcwd-old-during-fence.md) | `names/getcwd-old-during-fence` |
 | [Another node's exchange gave `getcwd` a temporary name, and could detach a mount](names-getcwd-returns-temporary-name.md) | `names/getcwd-returns-temporary-name` |
 | [fgetxattr returned a replaced ACL without a time limit](names-getxattr-returns-old-acl.md) | `names/getxattr-returns-old-acl` |
-| [A mount answered with a name after another mount had shown its removal](names-k1-changing-mount-answers-from-cache.md) | `names/k1-changing-mount-answers-from-cache` |
+| [A mount answered with a name after another mount had shown its removal](names-changing-mount-answers-from-cache.md) | `names/changing-mount-answers-from-cache` |
 | [Killing a waiting `rmdir` or `rename` broke `getcwd` and detached mounts](names-killed-rmdir-unhashes-directory.md) | `names/killed-rmdir-unhashes-directory` |
 | [A late `mkdir` reply undid another node's rename for `getcwd` and `..`](names-late-mkdir-reply-moves-directory-back.md) | `names/late-mkdir-reply-moves-directory-back` |
 | [A `chmod` of a directory that its node is moving stalls the calls there](names-local-chmod-stalls-directory-renames.md) | `names/local-chmod-stalls-directory-renames` |

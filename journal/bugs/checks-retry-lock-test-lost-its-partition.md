@@ -9,4 +9,4 @@ In its original form it failed: five renames did not finish in five leases.
 
 **Fix.** A retry lock during which a move was accepted out of order defers no further one. The test has its original partition again, and the other form is a second test. **Cost.** None.
 
-`idle_client_sends_nothing_to_the_shards` had grown from 20 batches to 26 for [the probes of stores](known-k40-status-misses-client-without-store.md). It now also requires that the leader and the shards together receive exactly 20 messages.
+`idle_client_sends_nothing_to_the_shards` had grown from 20 batches to 26 for [the probes of stores](operator-status-misses-client-without-store.md). It now also requires that the leader and the shards together receive exactly 20 messages.

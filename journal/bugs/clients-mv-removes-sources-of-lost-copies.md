@@ -10,4 +10,4 @@ Scripts and tests: `clients/mv-removes-sources-of-lost-copies` and `clients/rmtr
 So on a mount the checker now accepts failed changes of names from a fence until the next commit of any of that process's threads.
 Its first version waited for the same thread's commit, and also excused the simulation's library clients that wait for admission, which have no such guard.
 
-The tester's script made the bind mounts in the mount's namespace, where [every change now commits](known-k12-system-calls-commit-nothing.md). They are now in the job's, and a full pipe places the fence instead of a race.
+The tester's script made the bind mounts in the mount's namespace, where [every change now commits](clients-system-calls-commit-nothing.md). They are now in the job's, and a full pipe places the fence instead of a race.

@@ -1,6 +1,6 @@
 # `syncfs(2)` and plain `sync` committed nothing on a `fuseblk` mount before Linux 6.18
 
-It remained of [K12](known-k12-system-calls-commit-nothing.md), and a model found it by reading the kernel. Test: `unmount::repeated_syncfs_system_call_returns_after_the_commit`,
+It remained of [K12](clients-system-calls-commit-nothing.md), and a model found it by reading the kernel. Test: `unmount::repeated_syncfs_system_call_returns_after_the_commit`,
 which `scripts/test-old-kernel` runs on Linux 6.1. The calls succeeded, and a crash then lost the changes since the last commit.
 
 **Cause.** `fuse_sync_fs` sends nothing there.

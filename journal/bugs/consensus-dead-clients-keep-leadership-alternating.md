@@ -1,6 +1,6 @@
 # Dead clients kept the leadership alternating between two partitioned ones
 
-A tester (a model) found it with `consensus/dead-clients-keep-leadership-alternating`: 20 transfers in 26 leases. [An earlier fix](known-k16-slow-rotation-fences-unawaited-mount.md) caused it.
+A tester (a model) found it with `consensus/dead-clients-keep-leadership-alternating`: 20 transfers in 26 leases. [An earlier fix](operator-slow-rotation-fences-unawaited-mount.md) caused it.
 
 **Cause.** Transfers had no limit while most clients were silent. Dead clients that nobody waits for now outlive a short term, and so stayed in that count.
 

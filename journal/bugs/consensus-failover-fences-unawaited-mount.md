@@ -1,6 +1,6 @@
 # A failover fenced a cut-off mount that no call waited for
 
-A tester (a model) found it with `consensus/failover-fences-unawaited-mount`. It remained from [an earlier fix](known-k16-slow-rotation-fences-unawaited-mount.md). The mount lost its uncommitted writes, and no synced data.
+A tester (a model) found it with `consensus/failover-fences-unawaited-mount`. It remained from [an earlier fix](operator-slow-rotation-fences-unawaited-mount.md). The mount lost its uncommitted writes, and no synced data.
 
 **Cause.** After each new stream to a shard, `repeat_change_requests` made a mount recheck its open inodes and cached directories under their locks. The silent client may hold any lock, so
 `Shard::build_report` counted those requests as waiters. The sweep of orphans had the same mistake: it took the silent client's open, removed files for closed, and locked them.

@@ -11,7 +11,7 @@ that one is fenced, or 1.25 leases have passed. The successor is the follower th
 
 Every such early transfer counts against the server's `TransferLimiter`. So if no server reaches all clients, each transfers once, and a fence follows. The limiter resets after five leases without a report.
 
-A client that no request waits for [has its 18 leases](known-k16-slow-rotation-fences-unawaited-mount.md).
+A client that no request waits for [has its 18 leases](operator-slow-rotation-fences-unawaited-mount.md).
 
 **Tests.** The script, and three tests in `logmerge-testkit/tests/leadership.rs`: with a waiter and a dead client, with one common server, and with none.
 `renames_finish_after_the_holder_of_the_retry_lock_or_the_leader_dies` relied on this fence, and needed [another fix](checks-retry-lock-test-lost-its-partition.md).

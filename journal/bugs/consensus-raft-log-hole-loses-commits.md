@@ -12,7 +12,7 @@ its checksums now depend on the chunks before them. A sector that fails two read
 at every start.
 
 A log whose whole tail is zeroed or cut still looks like a shorter log. That is an old disk, which the restart rule and the
-[witnesses](known-k14-young-disk-copy-undetected.md) cover.
+[witnesses](operator-young-disk-copy-undetected.md) cover.
 
 **Tests.** In `logmerge-raft`: `segment_with_the_frames_of_another_is_corrupt`, `snapshot_with_a_frame_of_an_earlier_one_is_corrupt` and
 `file_with_an_unreadable_sector_is_replaced_from_the_other_servers`. **Cost.** A second checksum over each snapshot chunk.

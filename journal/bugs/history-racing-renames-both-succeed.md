@@ -6,7 +6,7 @@ Found by a tester, a model. The test is the scenario `history/racing-renames-bot
 
 **Cause.** The loser's kernel looked up the source, the winner renamed, and the lookup of the target found the same inode. Linux then succeeds without a request.
 
-**Fix.** Since [the removal of TTLs](names-k1-changing-mount-answers-from-cache.md), a path walk sends a GETATTR before each LOOKUP, so two names in a row identify a rename. If both have one inode, one operation
+**Fix.** Since [the removal of TTLs](names-changing-mount-answers-from-cache.md), a path walk sends a GETATTR before each LOOKUP, so two names in a row identify a rename. If both have one inode, one operation
 reads both entries again, and the second lookup is answered with what the source names now. The kernel then sends RENAME, which carries only names.
 If a directory is involved, that answer would move its dentry, so the call is restarted with `ESTALE`.
 

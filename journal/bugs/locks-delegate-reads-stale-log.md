@@ -11,7 +11,7 @@ an old size, and its write at `SEEK_END` overwrote other nodes' lines.
 |---|---|
 | `locks/delegate-reads-stale-log` | The delegate wrote under its own lock, so no revocation invalidated its kernel's size and pages |
 | `locks/refused-append-applies-later`, `consensus/enospc-append-applies-later` | The sender returned the error of its own fallback while the delegate still had the request |
-| `known/k4-killed-append-follows-rewrite` | The request outlived its killed caller |
+| `locks/killed-append-follows-rewrite` | The request outlived its killed caller |
 | `locks/append-hangs-after-fence` | The shard routed every reply to the sender's fenced client id |
 
 ## Fix

@@ -1,3 +1,3 @@
 # Shards stayed on an unreachable host once a third of the hosts were excluded
 
-A tester found it (`locks/two-unreachable-hosts-block-forever`). See [the full account](known-k22-one-client-cannot-reach-shard-host.md).
+A tester found it (`locks/two-unreachable-hosts-block-forever`). See [the full account](locks-one-client-cannot-reach-shard-host.md).

@@ -11,4 +11,4 @@ A thread that lowers the size zeros the last page past it, whenever it can lock 
 
 A READ now waits for a late thread that is runnable, instead of failing after an eighth of a lease.
 
-**Cost.** Reads of that page wait until the thread runs, and can then [fail once](known-k33-last-page-read-fails-after-pause.md).
+**Cost.** Reads of that page wait until the thread runs, and can then [fail once](pages-last-page-read-fails-after-pause.md).

@@ -1,6 +1,6 @@
 # A reader without CPU time delayed writers without a bound
 
-Script: `pages/starved-reader-delays-writer`, which is also the test. It was known from [the fix that caused it](known-k3-delayed-lseek-returns-unbounded-size.md).
+Script: `pages/starved-reader-delays-writer`, which is also the test. It was known from [the fix that caused it](pages-delayed-lseek-returns-unbounded-size.md).
 
 **Cause.** A size grace period is promised to last at most an eighth of a lease. But a thread that has got its reply reads the kernel's size whenever it next runs, and nothing can make its call fail or repeat.
 
@@ -16,6 +16,6 @@ The first version changed nothing: the reader finished its call in under 1 ms of
 | Make the size unbounded, as 0.2.0 did | That thread gets a size near 2^63, or zeros past the old end |
 | Release the lock and keep the size | Every other `sendfile` on the node gets a false end of file |
 
-The mounts of `known/k3-delayed-lseek-returns-unbounded-size` now lack `CAP_SYS_NICE`, so that it still tests the wait.
+The mounts of `pages/delayed-lseek-returns-unbounded-size` now lack `CAP_SYS_NICE`, so that it still tests the wait.
 
 **Cost.** Such a reader preempts other threads for 3 ms at a time.

@@ -2,7 +2,7 @@
 
 Found by a tester (a model), in 11 of 11 runs. While two nodes appended to a file, one under `ulimit -f`, a local `setxattr` or `FALLOC_FL_ZERO_RANGE` made calls on both stall repeatedly for an eighth of a lease.
 
-**Cause, from reading the code.** A regression of the [append barrier](known-k38-append-gets-sigxfsz.md). `block_appends` waited for the inode's kernel lock, whose holder waited in a GETATTR or GETXATTR for that same release.
+**Cause, from reading the code.** A regression of the [append barrier](programs-append-gets-sigxfsz.md). `block_appends` waited for the inode's kernel lock, whose holder waited in a GETATTR or GETXATTR for that same release.
 
 **Fix.** The barrier was removed, and that wait with it.
 

@@ -4,6 +4,6 @@ Script and test: `programs/overlay-outage-gives-append-sigxfsz`, an expected fai
 
 **How it shows.** A process with a 1 GiB `RLIMIT_FSIZE` has a short file open `O_RDWR | O_APPEND` through overlayfs. An append during a server outage of over a lease kills it.
 
-**Cause.** That of [K38](known-k38-append-gets-sigxfsz.md): overlayfs forwards the write to the upper file, whose size the watchdog has made unbounded.
+**Cause.** That of [K38](programs-append-gets-sigxfsz.md): overlayfs forwards the write to the upper file, whose size the watchdog has made unbounded.
 
 **Open.** The tester found it as a gap in K38's append barrier, which did not recognize a descriptor of overlayfs. That barrier has been undone, so an append to the upper file itself fails too.

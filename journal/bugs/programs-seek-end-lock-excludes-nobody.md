@@ -8,7 +8,7 @@ Script: `programs/seek-end-lock-excludes-nobody`, by a tester (a model).
 it recognizes a range near the unbounded size.
 
 Two cases remain, both for a file that the node has open only for writing. An untraceable caller's range still follows the old size. And the kernel itself refuses an `l_start` that reaches back past the old size (`programs/seek-end-lock-fails-on-write-only-file`).
-`flock64_to_posix_lock` does that before any request, so only a larger size helps, and [that attempt](known-k37-io-uring-write-fails-with-eintr.md) gave wrong answers.
+`flock64_to_posix_lock` does that before any request, so only a larger size helps, and [that attempt](programs-io-uring-write-fails-with-eintr.md) gave wrong answers.
 
 **Test.** The script, and `range_relative_to_the_end_resolves_as_in_fcntl`.
 

@@ -14,4 +14,4 @@ So `i_size` is chosen before the write is known, and every choice is wrong for s
 | Option | Outcome |
 |---|---|
 | Announce each size to the nodes that have the file open | [Built before 0.2.0, and removed](../kernel-file-cache.md): an idle descriptor slowed a writer 10 times, and a stopped reader stalled it for a lease |
-| Restore the size right after each release, as was tried for [limited appenders](known-k38-append-gets-sigxfsz.md) | It breaks W21, and leaves a race: `statx` takes no lock of the inode, so nothing holds it back until the restoration |
+| Restore the size right after each release, as was tried for [limited appenders](programs-append-gets-sigxfsz.md) | It breaks W21, and leaves a race: `statx` takes no lock of the inode, so nothing holds it back until the restoration |

@@ -1,6 +1,6 @@
 # A client that started before small stores were added got an early `ENOSPC`
 
-A model predicted it as a limit of [the fix for K39](known-k39-small-store-causes-early-enospc.md).
+A model predicted it as a limit of [the fix for K39](storage-small-store-causes-early-enospc.md).
 In `storage/added-small-stores-cause-early-enospc`, a cluster grows from three to nine stores of 64 MiB. `df` showed 120 MB, and writes failed after 45 MB.
 
 **Cause.** A writer derived its segment size from `cluster.toml` when it started. So it kept segments of 64 MiB, one of which fills its three stores.

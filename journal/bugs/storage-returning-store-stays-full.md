@@ -4,4 +4,4 @@ A tester, a model, saw it once in a run of random operator actions. `storage/ret
 
 **Cause.** While the store was down, admission did not see its usage grow. All new data went to one or two segments of its groups, more than its capacity. No other store had room for a whole segment, so the rebalancer found no move.
 
-**Fix.** [Segments are small relative to the stores](known-k39-small-store-causes-early-enospc.md), so each store gets about the share that admission assumes.
+**Fix.** [Segments are small relative to the stores](storage-small-store-causes-early-enospc.md), so each store gets about the share that admission assumes.

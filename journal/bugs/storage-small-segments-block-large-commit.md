@@ -2,7 +2,7 @@
 
 Script: `storage/small-segments-block-large-commit`. Found by a tester (a model).
 
-A regression from the fix of `known/k39-small-store-causes-early-enospc`.
+A regression from the fix of `storage/small-store-causes-early-enospc`.
 
 **Cause.** Segments could be as small as 512 KiB. A commit of over 1,024 of them made the leader seal its first ones, so every attempt was refused.
 

@@ -2,4 +2,4 @@
 
 from fixture.isolation import run_variant
 
-run_variant("names/k1-changing-mount-answers-from-cache", "--busy", "truncate")
+run_variant("names/changing-mount-answers-from-cache", "--busy", "truncate")

@@ -2,7 +2,7 @@
 
 Usage: delayed-futimens-zeros-append.py LOGMERGE_BINARY [--control]
 The lease is 2 s. With --control, no SCHED_FIFO process occupies the caller's core after that wait.
-A read may fail, as in known/k33-last-page-read-fails-after-pause.
+A read may fail, as in pages/last-page-read-fails-after-pause.
 """
 
 import contextlib

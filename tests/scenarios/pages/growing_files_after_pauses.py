@@ -1,7 +1,7 @@
 """Readers of growing files get no zeros and keep running, although their mount repeatedly pauses for 1.5 leases.
 
 Usage: growing_files_after_pauses.py LOGMERGE_BINARY [--control]
-The workload is that of known/k33-last-page-read-fails-after-pause, which checks for failed reads. With --control there is no pause.
+The workload is that of pages/last-page-read-fails-after-pause, which checks for failed reads. With --control there is no pause.
 """
 
 import contextlib

@@ -2,7 +2,7 @@
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 The READ of that page waits for stopped stores for a fifth of a lease. With --control, no other node appends meanwhile.
-A thread that outlasts a release can make a read fail, as in known/k33-last-page-read-fails-after-pause.
+A thread that outlasts a release can make a read fail, as in pages/last-page-read-fails-after-pause.
 """
 
 import contextlib

@@ -5,4 +5,4 @@ Usage: starved-reader-delays-unprivileged-mount.py LOGMERGE_BINARY [--control]
 
 from fixture.isolation import run_variant
 
-run_variant("known/k3-delayed-lseek-returns-unbounded-size", "--check-delay")
+run_variant("pages/delayed-lseek-returns-unbounded-size", "--check-delay")

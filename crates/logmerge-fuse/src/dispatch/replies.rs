@@ -19,7 +19,7 @@ use crate::names::{CreationReply, LookupReply};
 const NEW_INODE_BYTES: u64 = 128;
 /// The TTL of every name and attribute (I10). The kernel starts a TTL, and applies its own changes to its cache, only when the calling
 /// thread next runs. No request reports that, so any other TTL can outlast the lock under which the reply was true.
-/// See `journal/bugs/names-k1-changing-mount-answers-from-cache.md`.
+/// See `journal/bugs/names-changing-mount-answers-from-cache.md`.
 const TTL: &Duration = &Duration::ZERO;
 const UNHASHED_DENTRY_TTL: &Duration = &Duration::from_secs(u32::MAX as u64);
 

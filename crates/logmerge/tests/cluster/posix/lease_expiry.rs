@@ -536,7 +536,7 @@ fn append_completes_after_an_outage_in_which_the_previous_appender_is_killed() {
     });
 }
 
-/// Counts the READ requests of this thread that `node` has failed as `known/k33-last-page-read-fails-after-pause` describes.
+/// Counts the READ requests of this thread that `node` has failed as `pages/last-page-read-fails-after-pause` describes.
 fn count_refused_reads(cluster: &Cluster, node: &str) -> usize {
     let thread_field = format!(r#""thread_id":{},"#, rustix::thread::gettid().as_raw_pid());
     let is_refusal =
@@ -592,7 +592,7 @@ fn check_replies_across_stops(get_file_bytes: fn(usize) -> usize, max_refusal_co
 }
 
 #[test]
-#[ignore = "expected failure: a stop during a restoration shows known/k33-last-page-read-fails-after-pause"]
+#[ignore = "expected failure: a stop during a restoration shows pages/last-page-read-fails-after-pause"]
 fn reply_that_a_stop_has_delayed_restores_no_old_page_or_size() {
     check_replies_across_stops(|round| 4096 + round, 0);
 }

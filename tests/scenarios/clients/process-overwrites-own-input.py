@@ -1,0 +1,5 @@
+"""After a fence, the process that lost a closed copy truncates its input."""
+
+from fixture.isolation import run_variant
+
+run_variant("clients/other-session-removes-input", "--same-process")

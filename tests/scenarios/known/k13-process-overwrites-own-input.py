@@ -1,5 +1,0 @@
-"""After a fence, the process that lost a closed copy truncates its input."""
-
-from fixture.isolation import run_variant
-
-run_variant("known/k13-other-session-removes-input", "--same-process")

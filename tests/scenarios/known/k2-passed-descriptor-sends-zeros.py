@@ -1,8 +1,0 @@
-"""`sendfile` of a descriptor that came through a socket returns zeros if it is interrupted during an append.
-
-Usage: k2-passed-descriptor-sends-zeros.py LOGMERGE_BINARY [--control]
-"""
-
-from fixture.isolation import run_variant
-
-run_variant("known/k2-passed-descriptor-reads-zeros", "--sendfile")
