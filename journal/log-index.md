@@ -25,7 +25,7 @@ The planner's key ranges are derived from the same rows, on a clone, so a tree s
 
 ## Measurements
 
-`cargo run --release -p logmerge-server --example measure_log_index`: the state machine alone, one thread, system allocator, 4,000
+`cargo run --release -p logmerge-state --example measure_log_index`: the state machine alone, one thread, system allocator, 4,000
 files a tree, 200 files a commit, 600 trees a cut. One run on a shared 32-core host at a load average of 58, so the times are
 rough; the sizes are exact. Views are of random files, so they miss the CPU caches. Commit is a median and the views are means.
 
@@ -94,7 +94,7 @@ copied, and 10 map entries for directory times. `measure_apply` has that shape. 
 | Each server indexes only its shards' ranges | Not built. A moved shard must first rebuild its rows, and the planner needs all of them |
 | **Partitions of up to 16,384 rows, each an unsorted tail and a few sorted runs** | Chosen. A commit appends to about ten tails. The index stays in the state, so nothing waits for it |
 
-`cargo run --release -p logmerge-server --example measure_apply`, thread CPU time on a loaded host, one run each. The first two rows had no cross-unit inlining.
+`cargo run --release -p logmerge-state --example measure_apply`, thread CPU time on a loaded host, one run each. The first two rows had no cross-unit inlining.
 
 | Design | Commit, decoding included | Its share of ledger reads | Record | View of a name and an inode | Index |
 |---|---|---|---|---|---|

@@ -1,4 +1,4 @@
-//! Replicated state, locks, leases, admission and merge scheduling.
+//! Locks, leases, admission and merge scheduling.
 
 mod locks;
 mod merge;
@@ -8,7 +8,5 @@ mod server;
 mod session;
 mod shards;
 
-pub mod state;
-
+pub use logmerge_state::{ClusterState, Command, Output};
 pub use server::{Server, ServerFailure, ShardServer};
-pub use state::{ClusterState, Command, Output};

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use logmerge_check::history::{HistoryReport, Record, check_history, parse_event};
 use logmerge_check::workload::Recorder;
-use logmerge_server::state::EVENT_TARGET;
+use logmerge_state::EVENT_TARGET;
 use logmerge_testkit::Scheduler;
 use parking_lot::Mutex;
 use tokio::sync::watch;

@@ -6,7 +6,7 @@ use logmerge_format::{SegmentId, StoreId};
 use logmerge_fs::{FileSystem, Options};
 use logmerge_model::{LibraryTarget, ModelRun};
 use logmerge_runtime::{ByteSize, Settings};
-use logmerge_server::state::BATCH_SEGMENTS;
+use logmerge_state::BATCH_SEGMENTS;
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::sleep;
 

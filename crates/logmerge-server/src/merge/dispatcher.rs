@@ -12,15 +12,14 @@ use logmerge_merge::check_task_output;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::{Assignment, AttemptReport, AttemptResult, MergeTarget, WorkerResponse};
 use logmerge_runtime::{Counter, Environment};
+use logmerge_state::{ClusterState, EVENT_TARGET, SegmentKind, WorkTotals, WriteError, Writer, format_node};
 use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio::time::{Instant, Interval, MissedTickBehavior, interval, sleep_until, timeout};
 
 use super::policy::{MAX_TASK_FAILURES, Timeouts, compute_space_budget};
-use super::round_state::{WorkTotals, format_node};
 use super::task_table::{CompletedParent, TaskTable};
 use super::{MergeCommand, MergeOutput, RoundError, propose_allocation, propose_command};
 use crate::server::Witnesses;
-use crate::state::{ClusterState, EVENT_TARGET, SegmentKind, WriteError, Writer};
 
 /// Further requests wait in their handlers, in arrival order.
 const CHANNEL_CAPACITY: usize = 64;

@@ -1,6 +1,6 @@
-//! Merge rounds: the replicated state and the leader's scheduler.
+//! Merge rounds: the leader's scheduler.
 //!
-//! Only the open attempts and the spliced ranges are replicated ([`round_state`]). The plan, the leases and the
+//! Only the open attempts and the spliced ranges are replicated ([`RoundState`]). The plan, the leases and the
 //! unspliced results are soft: a new leader closes every attempt and plans the ranges that remain. [`policy`] and
 //! [`task_table`] decide and do no I/O. [`dispatcher`], [`splicer`] and [`round_runner`] execute.
 
@@ -8,7 +8,6 @@ mod dispatcher;
 mod input_count;
 mod policy;
 mod round_runner;
-mod round_state;
 mod splicer;
 mod task_table;
 
@@ -19,16 +18,13 @@ use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{ServerError, WorkerRequest, WorkerResponse};
 use logmerge_runtime::{Disk, run_blocking};
+use logmerge_state::{MergeCommand, MergeOutput, RoundState};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::dispatcher::{Dispatcher, DispatcherHandle};
 use self::round_runner::RoundRunner;
-#[cfg(test)]
-pub(crate) use self::round_state::{InputCount, SpliceRecord};
-pub use self::round_state::{MergeCommand, MergeOutput};
-pub(crate) use self::round_state::{RoundState, apply_command};
 use crate::server::Witnesses;
 use crate::{ClusterState, Command, Output};
 

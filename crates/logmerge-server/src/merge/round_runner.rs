@@ -12,6 +12,7 @@ use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::RewritePolicy;
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Disk, Settings, run_blocking};
+use logmerge_state::InputCount;
 use logmerge_store::BlockClient;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -23,7 +24,6 @@ use super::input_count::count_unspliced_items;
 use super::policy::{
     Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_round, should_save_traffic,
 };
-use super::round_state::InputCount;
 use super::splicer::Splicer;
 use super::task_table::{Pacing, TaskTable};
 use super::{MergeCommand, MergeOutput, RoundError, propose_command};

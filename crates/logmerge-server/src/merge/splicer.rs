@@ -8,9 +8,9 @@ use logmerge_btree::{NodeReader, TreeOptions};
 use logmerge_format::{AttemptId, BlockError, BlockId, SegmentId};
 use logmerge_merge::{Replacement, create_attempt_writer, remove_subtrees, splice_parents};
 use logmerge_raft::Leadership;
+use logmerge_state::{SpliceRecord, WorkTotals};
 use logmerge_store::{BlockClient, SegmentAllocator};
 
-use super::round_state::{SpliceRecord, WorkTotals};
 use super::task_table::CompletedParent;
 use super::{MergeCommand, MergeOutput, RoundError, allocate_segment, propose_command};
 use crate::ClusterState;

@@ -11,6 +11,7 @@ use logmerge_rpc::messages::{
 };
 use logmerge_rpc::{RpcClient, Service, Transport};
 use logmerge_runtime::Disk;
+use logmerge_state::{ClusterState, Command, StoreSpec};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -22,7 +23,6 @@ use super::{Node, Roster, Witnesses};
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
 use crate::shards::ShardCoordinator;
-use crate::state::{ClusterState, Command, StoreSpec};
 
 pub(super) struct Leader {
     pub transport: Transport,

@@ -5,11 +5,11 @@ use std::time::Duration;
 use logmerge_format::StoreId;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::StoreMembership;
+use logmerge_state::{ClusterState, Command, Output, PlacementChange, PlacementPlanner, ReconciledEpochs};
 use tokio::time::Instant;
 
 use super::Leader;
 use crate::session::compute_merge_reserve;
-use crate::state::{ClusterState, Command, Output, PlacementChange, PlacementPlanner, ReconciledEpochs};
 
 /// After a drain, the free space must be at least this multiple of the merge reserve.
 const REQUIRED_RESERVE_FACTOR: u64 = 2;

@@ -7,12 +7,11 @@ use logmerge_format::StoreId;
 use logmerge_raft::{NotLeader, ReplicaError};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse, WitnessRecord};
+use logmerge_state::{ClusterState, Command, MergeCommand, Output, StoreSpec};
 
 use super::slow_leader::measure_quorum_round_trip;
 use super::store_probe::probe_stores;
 use super::{Leader, Node};
-use crate::merge::MergeCommand;
-use crate::state::{ClusterState, Command, Output, StoreSpec};
 
 /// A store may return to a former address after this much silence, which is longer than a restart of its process.
 const FORMER_ADDRESS_DELAY_LEASES: u32 = 6;

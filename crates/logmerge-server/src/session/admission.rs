@@ -276,7 +276,7 @@ impl Admission {
             self.outstanding_bytes += granted_bytes * SPACE_COSTS[request.kind as usize];
         } else {
             tracing::debug!(
-                target: crate::state::EVENT_TARGET,
+                target: logmerge_state::EVENT_TARGET,
                 event = "credit_refused",
                 client_id = request.client_id.0,
                 is_retryable = result == Err(CreditRefusal::BacklogFull),

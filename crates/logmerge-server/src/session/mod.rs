@@ -25,19 +25,19 @@ use logmerge_rpc::messages::{
 };
 use logmerge_rpc::{PendingRotation, StreamReceiver, StreamSender, Transport};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
+use logmerge_state::{ClusterState, Command, Output};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
-pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
+pub(crate) use self::admission::compute_merge_reserve;
 use self::lease::{Lease, SharedLease};
 use self::relay_policy::RelayPolicy;
 use self::soft_state::SoftState;
 use crate::server::{ServerContext, Witnesses};
 use crate::shards::ShardCoordinator;
-use crate::state::{ClusterState, Command, Output};
 
 const TIMER_TICKS_PER_LEASE: u32 = 100;
 /// The time in which a rotation's files are expected to reach every machine.

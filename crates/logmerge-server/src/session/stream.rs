@@ -9,6 +9,7 @@ use logmerge_format::ClientId;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, ServerMessage, WitnessRecord};
 use logmerge_rpc::{StreamReceiver, StreamSender};
+use logmerge_state::{ClusterState, Command, Output};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -18,7 +19,6 @@ use super::lease::SharedLease;
 use super::receive_progress::ProgressTimer;
 use super::soft_state::{StreamError, StreamId};
 use super::validation::validate_message;
-use crate::state::{ClusterState, Command, Output};
 
 /// The stream is not read while this many of its messages wait for Raft.
 const MAX_PENDING_REPLIES: usize = 256;

@@ -15,6 +15,7 @@ use logmerge_rpc::messages::{
     ShardMap, UnreachableHost,
 };
 use logmerge_runtime::{HashMap, Settings};
+use logmerge_state::{ClusterState, Command, ShardLayout};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
@@ -23,7 +24,6 @@ use super::host::ShardHost;
 use super::load::LoadWindow;
 use super::planner::plan_shards;
 use crate::server::{Member, Roster};
-use crate::state::{ClusterState, Command, ShardLayout};
 
 const FAILURE_MEMORY_LEASES: u32 = 30;
 /// A host with this multiple of the mean load is relieved however recently the map has changed.

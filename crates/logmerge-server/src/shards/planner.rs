@@ -193,7 +193,7 @@ mod tests {
     use rand::prelude::*;
 
     use super::*;
-    use crate::state::build_next_map;
+    use logmerge_state::build_next_map;
 
     const SLOW_INCARNATION: u64 = 2;
 

@@ -204,7 +204,7 @@ fn replicas_are_on_as_many_hosts_as_possible() {
 fn map_of_format_version_1_is_spread_over_the_hosts() {
     const HOSTS: &str = "aaabbbccc";
     let convert_store = |StoreSpec { store_id, address, capacity_bytes, has_blocks, .. }| {
-        crate::state::placement::version_1::StoreSpec { store_id, address, capacity_bytes, has_blocks }
+        crate::placement::version_1::StoreSpec { store_id, address, capacity_bytes, has_blocks }
     };
     let mut state = ClusterState::default();
     let stores = build_stores_on_hosts(HOSTS).into_iter().map(convert_store).collect();

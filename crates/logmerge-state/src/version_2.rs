@@ -12,7 +12,7 @@ use super::log_index::LogIndex;
 use super::placement::Placement;
 use super::shard_servers::ShardServers;
 use super::trees::LogTrees;
-use crate::merge::RoundState;
+use crate::round::RoundState;
 
 #[derive(Deserialize)]
 pub struct ClusterState {

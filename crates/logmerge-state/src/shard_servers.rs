@@ -74,7 +74,7 @@ impl ClusterState {
     }
 
     /// False in a state that precedes the registration.
-    pub(crate) fn is_shard_server_removed(&self, server_id: ServerId) -> bool {
+    pub fn is_shard_server_removed(&self, server_id: ServerId) -> bool {
         server_id < self.shard_servers.next_id && !self.shard_servers.registered.contains_key(&server_id)
     }
 }

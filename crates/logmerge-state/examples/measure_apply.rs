@@ -1,6 +1,6 @@
 //! Prints the bytes and the CPU time that the state machine needs for a commit of `churn`.
 //!
-//! `cargo run --release -p logmerge-server --example measure_apply`
+//! `cargo run --release -p logmerge-state --example measure_apply`
 //!
 //! 1,000 clients make 18,000 commits in each simulated second. A commit creates seven files and deletes those whose
 //! lifetime has ended. Cuts, retirements, sweeps and the stores' ledger reads happen at their usual intervals.
@@ -13,7 +13,7 @@ use std::time::Duration;
 use logmerge_format::*;
 use logmerge_raft::StateMachine;
 use logmerge_rpc::messages::{CommitOutcome, CommitRecord, SegmentWrite};
-use logmerge_server::state::{ClusterState, Command, Output, StoreSpec, Writer};
+use logmerge_state::{ClusterState, Command, Output, StoreSpec, Writer};
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 

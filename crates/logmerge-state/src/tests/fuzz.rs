@@ -9,7 +9,7 @@ use logmerge_rpc::messages::{HostId, HostSpec, LeakedBlocks, LostNode, ShardKey}
 use rand::prelude::*;
 
 use super::*;
-use crate::merge::{InputCount, SpliceRecord};
+use crate::round::{InputCount, SpliceRecord};
 
 const MAX_ALLOCATION_BYTES: usize = 8 << 20;
 const CLIENT: ClientId = ClientId(1);

@@ -11,7 +11,7 @@ use proptest::prelude::*;
 
 use super::view::SCANNED_NAMES_FACTOR;
 use super::*;
-use crate::state::tests::{build_root, copy_through_snapshot};
+use crate::tests::{build_root, copy_through_snapshot};
 
 const MAX_VIEW_NAMES: usize = 4096;
 

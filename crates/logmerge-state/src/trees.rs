@@ -15,7 +15,11 @@ use logmerge_rpc::messages::{BacklogStatus, CommitRecord};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, EVENT_TARGET};
-use crate::session::compute_cut_limit;
+
+/// A quarter of the merge reserve, as format version 3 defines it.
+fn compute_cut_limit(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / 100 * 8).max(16 << 20).min(capacity_bytes / 2) / 4
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogTree {

@@ -16,7 +16,7 @@ use super::clients::Clients;
 use super::log_index::version_1::LogIndex;
 use super::placement::version_1::Placement;
 use super::trees::LogTreesVersion1;
-use crate::merge::RoundState;
+use crate::round::RoundState;
 
 #[derive(Deserialize)]
 pub struct ClusterState {

@@ -9,7 +9,7 @@
 use logmerge_format::ClientId;
 
 use super::ClusterState;
-use crate::merge::{self, MergeCommand};
+use crate::round::{self, MergeCommand};
 
 /// The floor rises by this much if the requested one is not above it, as in a log of an earlier format version.
 const FALLBACK_FLOOR_INCREMENT: u64 = 1 << 40;
@@ -32,7 +32,7 @@ impl ClusterState {
         for client_id in client_ids {
             self.fence_client(client_id);
         }
-        merge::apply_command(self, MergeCommand::CloseAllAttempts);
+        round::apply_command(self, MergeCommand::CloseAllAttempts);
         self.clients.skip_ids(previous_floor, id_floor);
         self.shard_servers.remove_all_servers(id_floor);
         self.round.skip_ids(id_floor);

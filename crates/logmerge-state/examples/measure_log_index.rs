@@ -1,6 +1,6 @@
 //! Prints the size of the log index and the time of commits and views, at backlogs of 30 to 10,000 trees.
 //!
-//! `cargo run --release -p logmerge-server --example measure_log_index`
+//! `cargo run --release -p logmerge-state --example measure_log_index`
 //!
 //! Up to 600 clients commit in turn. Each tree has 20 commits of 200 new files, which go either to private
 //! directories of 20 files or all to one shared directory.
@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use logmerge_format::*;
 use logmerge_raft::StateMachine;
 use logmerge_rpc::messages::{CommitOutcome, CommitRecord, SegmentWrite};
-use logmerge_server::state::{ClusterState, Command, Output, StoreSpec, Writer};
+use logmerge_state::{ClusterState, Command, Output, StoreSpec, Writer};
 use rand::prelude::*;
 
 const CLIENT_COUNT: u64 = 600;

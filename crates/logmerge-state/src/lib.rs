@@ -12,10 +12,11 @@ mod ledger;
 mod log_index;
 mod placement;
 mod recovery;
+mod round;
 mod shard_map;
 mod shard_servers;
 #[cfg(test)]
-pub(crate) mod tests;
+mod tests;
 mod trees;
 mod version_1;
 mod version_2;
@@ -33,12 +34,13 @@ use serde::{Deserialize, Serialize};
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
 use self::placement::{FailureDomains, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
-pub(crate) use self::placement::{PlacementPlanner, ReconciledEpochs};
+pub use self::placement::{PlacementPlanner, ReconciledEpochs};
+pub use self::round::{
+    InputCount, MergeCommand, MergeOutput, RoundState, SpliceRecord, WorkTotals, format_node,
+};
 pub use self::shard_map::ShardLayout;
-#[cfg(test)]
-pub(crate) use self::shard_map::build_next_map;
+pub use self::shard_map::build_next_map;
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
-use crate::merge::{self, MergeCommand, MergeOutput, RoundState};
 
 /// The `tracing` target of the events that the history checker reads.
 pub const EVENT_TARGET: &str = "logmerge::event";
@@ -147,11 +149,11 @@ pub struct ClusterState {
     is_merge_paused: bool,
     pub ledger: Ledger,
     pub main_root: Option<NodeRef>,
-    pub(crate) round: RoundState,
+    pub round: RoundState,
     shard_map: Arc<ShardMap>,
     shard_servers: shard_servers::ShardServers,
     /// Clients may have cached the items of a discarded tree node.
-    pub(crate) needs_discard_fence: bool,
+    pub needs_discard_fence: bool,
 }
 
 impl StateMachine for ClusterState {
@@ -213,7 +215,7 @@ impl ClusterState {
                 return Ok(Output::InodeGroup(self.clients.allocate_inode_group()));
             }
             Command::MakeCut => return Ok(Output::Cut { cut_number: self.make_due_cut() }),
-            Command::Merge(command) => return Ok(Output::Merge(merge::apply_command(self, command))),
+            Command::Merge(command) => return Ok(Output::Merge(round::apply_command(self, command))),
             Command::InitializeMapVersion1 { stores } => {
                 self.initialize_map(stores.into_iter().map(Into::into).collect(), |_| {
                     FailureDomains::default()
@@ -293,7 +295,7 @@ impl ClusterState {
     }
 
     /// Yields the group index of each segment, and the space that the segment takes on a store.
-    pub(crate) fn iterate_segment_sizes(&self) -> impl Iterator<Item = (usize, u64)> {
+    pub fn iterate_segment_sizes(&self) -> impl Iterator<Item = (usize, u64)> {
         let sizes = self.ledger.iterate_segment_sizes(BLOCK_OVERHEAD_BYTES);
         sizes.map(|(segment_id, size_bytes)| (self.cluster_map().get_group_index(segment_id), size_bytes))
     }
@@ -307,7 +309,7 @@ impl ClusterState {
         self.placement.get_store(store_id).is_ok_and(|store| store.former_addresses.contains(address))
     }
 
-    pub(crate) fn create_placement_planner(&self, required_capacity_bytes: u64) -> PlacementPlanner<'_> {
+    pub fn create_placement_planner(&self, required_capacity_bytes: u64) -> PlacementPlanner<'_> {
         PlacementPlanner::new(&self.placement, required_capacity_bytes)
     }
 

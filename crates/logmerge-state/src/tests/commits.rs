@@ -1,7 +1,7 @@
 use logmerge_format::InodeRun;
 
 use super::*;
-use crate::state::clients::{MAX_FENCED_CLIENTS, MAX_OPEN_BATCHES};
+use crate::clients::{MAX_FENCED_CLIENTS, MAX_OPEN_BATCHES};
 
 /// Has the segments 0 to 15.
 const CLIENT: ClientId = ClientId(1);

@@ -10,7 +10,7 @@ use super::{ClusterState, EVENT_TARGET};
 pub type ShardLayout = Vec<(ShardKey, HostSpec)>;
 
 /// A shard keeps its id if it keeps its keys and its host. New ids are above `id_floor`.
-pub(crate) fn build_next_map(
+pub fn build_next_map(
     map: &ShardMap,
     layout: ShardLayout,
     raft_index: u64,

@@ -19,24 +19,24 @@ use logmerge_rpc::messages::{LeakedBlocks, LostNode, MergeProgress, RoundProgres
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{ClusterState, EVENT_TARGET, SegmentKind, WriteError, Writer};
+use crate::{ClusterState, EVENT_TARGET, SegmentKind, WriteError, Writer};
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct RoundState {
+pub struct RoundState {
     progress: MergeProgress,
     /// The input ranges of the current round that are in the main tree.
     spliced_ranges: Arc<RangeSet<Key>>,
     /// The input of the unspliced tasks. `None` from a plan that counts items differently until `SetRemainingInput`.
-    pub(super) remaining_input: Option<InputCount>,
+    pub remaining_input: Option<InputCount>,
     last_attempt_id: AttemptId,
     open_attempts: OrdSet<AttemptId>,
     /// Until their trees retire.
-    pub(super) discarded_log_nodes: OrdMap<BlockId, LostNode>,
+    pub discarded_log_nodes: OrdMap<BlockId, LostNode>,
     /// Until they are pruned.
-    pub(super) discarded_main_nodes: OrdMap<BlockId, LostNode>,
+    pub discarded_main_nodes: OrdMap<BlockId, LostNode>,
     /// Discarding a log node exposes older versions of its items, whose extents were freed. They are in segments
     /// below this id.
-    pub(crate) discard_segment_end: SegmentId,
+    pub discard_segment_end: SegmentId,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -105,7 +105,7 @@ pub struct WorkTotals {
 }
 
 impl WorkTotals {
-    pub(super) fn add_writes(&mut self, writes: &[SegmentWrite]) {
+    pub fn add_writes(&mut self, writes: &[SegmentWrite]) {
         self.written_bytes += writes.iter().map(|write| write.length_bytes).sum::<u64>();
     }
 }
@@ -122,7 +122,7 @@ pub enum MergeOutput {
 }
 
 impl RoundState {
-    pub(crate) fn get_progress(&self) -> MergeProgress {
+    pub fn get_progress(&self) -> MergeProgress {
         self.progress.clone()
     }
 
@@ -130,16 +130,16 @@ impl RoundState {
         self.last_attempt_id = self.last_attempt_id.max(AttemptId(id_floor));
     }
 
-    pub(crate) fn count_discarded_nodes(&self) -> u64 {
+    pub fn count_discarded_nodes(&self) -> u64 {
         (self.discarded_log_nodes.len() + self.discarded_main_nodes.len()) as u64
     }
 
-    pub(super) fn get_cut_number(&self) -> Option<u64> {
+    pub fn get_cut_number(&self) -> Option<u64> {
         self.progress.round.as_ref().map(|round| round.cut_number)
     }
 
     /// Returns the parts of `ranges` that the current round has not spliced.
-    pub(super) fn subtract_spliced_ranges(&self, ranges: Vec<KeyRange>) -> Vec<KeyRange> {
+    pub fn subtract_spliced_ranges(&self, ranges: Vec<KeyRange>) -> Vec<KeyRange> {
         if self.spliced_ranges.is_empty() {
             return ranges;
         }
@@ -392,7 +392,7 @@ fn retire_merged_cuts(state: &mut ClusterState, cut_number: u64) -> Result<(), S
 }
 
 /// Names a node in events, as `segment_id:block_index`.
-pub(super) fn format_node(node: Option<NodeRef>) -> String {
+pub fn format_node(node: Option<NodeRef>) -> String {
     node.map_or("none".to_owned(), |node| {
         format!("{}:{}", node.block.id.segment_id, node.block.id.block_index)
     })
