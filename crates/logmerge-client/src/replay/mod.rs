@@ -1,0 +1,5 @@
+//! Repeats the uncommitted operations after a fence.
+
+mod report;
+
+pub use report::{DroppedOperation, RefusalReason, ReplayReport};
