@@ -22,7 +22,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [leader-capacity](leader-capacity.md) | Own threads for Raft, applying and locks | No more elections under load; little more capacity | Partly. Locks left that thread |
 | [lock-partitions](lock-partitions.md) | A mutex for each partition of the lock table | Perhaps twice the capacity; three times was not shown | Yes, within each shard |
 | [lock-shards](lock-shards.md) | Lock tables on many servers, rebuilt from clients' reports | More capacity, for some latency. Frequent moves caused a collapse, and are now rare | Yes |
-| [synchronous-commits](synchronous-commits.md) | Commit each change before its reply | No completed call is lost, at several commits for each file | Only on mounts that are not `fuseblk` |
+| [synchronous-commits](synchronous-commits.md) | Commit each change before its reply | No completed call is lost, at several commits for each file | Only for removals by users of `fcntl` locks |
 | [client-deadlines](client-deadlines.md) | One deadline for every request to a client | A client that reaches no store is fenced within two leases | Yes |
 | [client-operations](client-operations.md) | An operation is a closure that restarts after a miss | Atomicity and cancellation need no further code | Yes, without its single mutex |
 | [parallel-operations](parallel-operations.md) | Shared state and 256 item shards | 16 threads reach 2.3 to 3.2x of one; the target was 4x | Yes |
@@ -47,7 +47,8 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [permission-refresh](permission-refresh.md) | Reach an inode through a temporary alias | Remote permission changes apply without privileges | Yes |
 | [posix-acls](posix-acls.md) | The kernel enforces ACLs | Owners pay nothing; others 6 replies per `cat` instead of 4 | Yes |
 | [directory-moves](directory-moves.md) | Move locks that only a directory's users accept | Unrelated renames run in parallel; old kernels stay slow | Yes. The leader's move locks are gone |
-| [unmount](unmount.md) | Mount as `fuseblk` on an empty loop device | `umount` and `syncfs` wait for the commit | Yes |
+| [unmount](unmount.md) | Mount as `fuseblk` on an empty loop device | `umount` and `syncfs` wait for the commit | Yes, without the hook |
+| [one-kind-of-mount](one-kind-of-mount.md) | Require root and a loop device, and refuse overlay upper layers | A bind mount no longer slows a node | Yes |
 
 ## Trees and merging
 

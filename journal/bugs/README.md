@@ -19,11 +19,11 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [An AIO `fsync` failed with `EACCES` on a mount in a container](clients-aio-fsync-refused-in-container.md) | `clients/aio-fsync-refused-in-container` |
 | [An append ended the overwrite guard of a lost copy's input](clients-append-ends-overwrite-guard.md) | `clients/append-ends-overwrite-guard` |
 | [A process truncated a log after its append and its copy were lost](clients-appended-input-is-truncated.md) | `clients/appended-input-is-truncated` |
-| [On a mount without `fuseblk`, calls succeeded that nothing could commit](clients-calls-succeed-before-fence.md) | `clients/calls-succeed-before-fence` |
+| [On a mount without `fuseblk`, calls succeeded that nothing could commit](clients-calls-succeed-before-fence.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
 | [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
-| [A crash leaves a part of a `writev` committed](clients-crash-commits-partial-writev.md) | `clients/crash-commits-partial-writev` |
+| [A crash leaves a part of a `writev` committed](clients-crash-commits-partial-writev.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [A descendant of a process that had lost a lock failed other processes' mappings](clients-descendant-fails-unrelated-mapping.md) | `clients/descendant-fails-unrelated-mapping` |
 | [SQLite in WAL mode still lost acknowledged transactions after a refused writeback](clients-failed-connection-keeps-old-wal-index.md) | `clients/failed-connection-keeps-old-wal-index` |
 | [A failed lock request ended the guard of a lock holder's child](clients-failed-lock-request-ends-descendant-guard.md) | `clients/failed-lock-request-ends-descendant-guard` |
@@ -88,11 +88,11 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`umount` waited for the servers although another namespace had the file system](clients-umount-hangs-without-leader.md) | `clients/umount-hangs-without-leader` |
 | [`logmerge umount` kept the mount, and named no inode, after a lost change of its root](clients-umount-keeps-mount-after-loss-in-root.md) | `clients/umount-keeps-mount-after-loss-in-root` |
 | [`umount` and SIGTERM dropped a linked `O_TMPFILE` file in an outage, and reported success](clients-umount-loses-linked-tmpfile.md) | `clients/umount-loses-linked-tmpfile` |
-| [Unmounting a new bind mount or a namespace's copy commits nothing](clients-umount-of-copy-skips-commit.md) | `clients/umount-of-copy-skips-commit` |
+| [Unmounting a new bind mount or a namespace's copy commits nothing](clients-umount-of-copy-skips-commit.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [`umount` of a `_netdev` mount committed nothing while another namespace had the file system](clients-umount-of-netdev-mount-skips-commit.md) | `clients/umount-of-netdev-mount-skips-commit` |
 | [An unmount sent `IN_CLOSE_WRITE` for a name of 256 bytes to watches of the root](clients-umount-sends-false-inotify-event.md) | `clients/umount-sends-false-inotify-event` |
-| [`umount2(2)` committed nothing while only another namespace or a newer bind mount had the file system](clients-umount-system-call-skips-commit.md) | `clients/umount-system-call-skips-commit` |
-| [Some forms of `umount` committed nothing while another namespace had the file system](clients-umount-with-relative-path-skips-commit.md) | `clients/umount-with-relative-path-skips-commit` |
+| [`umount2(2)` committed nothing while only another namespace or a newer bind mount had the file system](clients-umount-system-call-skips-commit.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [Some forms of `umount` committed nothing while another namespace had the file system](clients-umount-with-relative-path-skips-commit.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [A library future that was not polled blocked other clients for 18 s, and got its client fenced](clients-unpolled-future-fences-client.md) |  |
 | [An unrelated process ended the removal guard, and `cp a b && JOB && rm a` lost both files](clients-unrelated-process-expires-removal-guard.md) | `clients/unrelated-process-expires-removal-guard` |
 | [The watchdog mapped a library from its own mount, so every unmount failed with `EBUSY`](clients-watchdog-loads-library-from-own-mount.md) | `clients/watchdog-loads-library-from-own-mount` |
@@ -232,7 +232,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
 | [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
 | [The first check through a descriptor uses an old mode, on an inode that its mount cannot refresh](names-fchdir-uses-old-mode.md) | `names/fchdir-uses-old-mode` |
-| [A user's mount resolves no uncached file handle once it has had an upper layer](names-file-handle-estale-after-overlay.md) | `names/file-handle-estale-after-overlay` |
+| [A user's mount resolves no uncached file handle once it has had an upper layer](names-file-handle-estale-after-overlay.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [`open_by_handle_at` gave `ESTALE` for a file that exists](names-file-handle-stale-after-rename.md) | `names/file-handle-stale-after-rename` |
 | [`getcwd` was old after a rename that had won a race](names-getcwd-old-after-lost-rename-race.md) | `names/getcwd-old-after-lost-rename-race` |
 | [`getcwd` returns the old name after another node has listed the new one](names-getcwd-old-after-other-node-saw-rename.md) | `names/getcwd-old-after-other-node-saw-rename` |
@@ -244,49 +244,49 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A late `mkdir` reply undid another node's rename for `getcwd` and `..`](names-late-mkdir-reply-moves-directory-back.md) | `names/late-mkdir-reply-moves-directory-back` |
 | [A `chmod` of a directory that its node is moving stalls the calls there](names-local-chmod-stalls-directory-renames.md) | `names/local-chmod-stalls-directory-renames` |
 | [`..` stayed old after a remote move to a path longer than `PATH_MAX`](names-long-path-keeps-old-parent.md) | `names/long-path-keeps-old-parent` |
-| [Removing a hard link was slow, and could stall, on a mount that had had an overlay](names-lookup-stalls-link-removal-after-overlay.md) | `names/lookup-stalls-link-removal-after-overlay` |
+| [Removing a hard link was slow, and could stall, on a mount that had had an overlay](names-lookup-stalls-link-removal-after-overlay.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [mkdir failed with ESTALE when another node moved a directory to its name](names-mkdir-race-estale.md) | `names/mkdir-race-estale` |
 | [The old name of a directory with submounts was found during its rename](names-old-name-found-during-rename.md) | `names/old-name-found-during-rename` |
 | [A previous owner took a file back after a remote chown](names-old-owner-sets-acl.md) | `names/old-owner-sets-acl` |
 | [An open directory gave `ESTALE` if its `open` had raced a local `rmdir`](names-open-directory-estale-after-local-rmdir.md) | `names/open-directory-estale-after-local-rmdir` |
 | [`open` used the old mode after `stat` had reported that of a running local `chmod`](names-open-uses-old-mode-after-stat.md) | `names/open-uses-old-mode-after-stat` |
 | [`open` passed the check of a mode that another node had replaced](names-open-uses-old-mode.md) | `names/open-uses-old-mode` |
-| [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | `names/overlay-closed-link-unusable` |
+| [On overlayfs, removing a file's first name broke its other links](names-overlay-closed-link-unusable.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [On overlayfs, a copied file gave `ESTALE` after a mount with a cold cache](names-overlay-copied-file-estale-after-remount.md) | `names/overlay-copied-file-estale-after-remount` |
 | [On overlayfs, a copy's inode number changes after a mount with a cold cache](names-overlay-copy-changes-inode-number.md) | `names/overlay-copy-changes-inode-number` |
 | [On overlayfs, a copy gives `ESTALE` once its lower file has gained a link](names-overlay-copy-estale-after-lower-link.md) | `names/overlay-copy-estale-after-lower-link` |
-| [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | `names/overlay-copy-up-clears-setid` |
-| [An overlayfs copy-up removed file capabilities](names-overlay-copy-up-removes-capabilities.md) | `names/overlay-copy-up-removes-capabilities` |
-| [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | `names/overlay-ignores-acl-mode` |
+| [An overlayfs copy-up cleared the set-id bits](names-overlay-copy-up-clears-setid.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [An overlayfs copy-up removed file capabilities](names-overlay-copy-up-removes-capabilities.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [overlayfs ignored the mode that an ACL had set](names-overlay-ignores-acl-mode.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [With `index=on`, overlayfs took two links for two files, and undid a synced write](names-overlay-index-loses-synced-write.md) | `names/overlay-index-loses-synced-write` |
-| [On overlayfs, a link was unusable once another file had its first name](names-overlay-link-unusable-after-name-reuse.md) | `names/overlay-link-unusable-after-name-reuse` |
-| [On overlayfs, a link was unusable after a rename over another link](names-overlay-link-unusable-after-other-link-replaced.md) | `names/overlay-link-unusable-after-other-link-replaced` |
-| [On overlayfs, `ln a b; rm a` of a lower file made `b` unusable](names-overlay-link-unusable-after-whiteout.md) | `names/overlay-link-unusable-after-whiteout` |
-| [On overlayfs, a link is unusable while the file is open without its first name](names-overlay-link-unusable.md) | `names/overlay-link-unusable` |
-| [An open lower file with two links was deleted after its copy-up](names-overlay-linked-open-file-deleted-after-copy-up.md) | `names/overlay-linked-open-file-deleted-after-copy-up` |
-| [With `metacopy=on`, a removed file was deleted while it was open](names-overlay-metacopy-removed-file-estale.md) | `names/overlay-metacopy-removed-file-estale` |
-| [With `metacopy=on`, `fstat` of an open, removed file gave `ESTALE`](names-overlay-metacopy-unwritten-file-estale.md) | `names/overlay-metacopy-unwritten-file-estale` |
-| [On overlayfs, a truncation from a user namespace kept the set-id bits](names-overlay-namespace-truncate-keeps-setid.md) | `names/overlay-namespace-truncate-keeps-setid` |
-| [On overlayfs, a file that was opened before its copy-up was deleted while open](names-overlay-open-file-deleted-after-copy-up.md) | `names/overlay-open-file-deleted-after-copy-up` |
-| [An overlay whose lower layer alone is on a user's mount can lose access to copied files](names-overlay-origin-estale-without-root.md) | `names/overlay-origin-estale-without-root` |
-| [On overlayfs, a rename over one of two equally named `O_TMPFILE` files fails](names-overlay-rename-over-equally-named-tmpfile-estale.md) | `names/overlay-rename-over-equally-named-tmpfile-estale` |
-| [On overlayfs, a rename over a link fails once another file has its first name](names-overlay-rename-over-link-estale.md) | `names/overlay-rename-over-link-estale` |
-| [On overlayfs, a rename over a file from `O_TMPFILE` failed with `EINVAL`](names-overlay-rename-over-open-tmpfile-einval.md) | `names/overlay-rename-over-open-tmpfile-einval` |
-| [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | `names/overlay-sticky-directory-eperm` |
-| [A rename over an `O_TMPFILE` file fails if it replaced a whiteout, or its directory is gone](names-overlay-tmpfile-over-whiteout-estale.md) | `names/overlay-tmpfile-over-whiteout-estale` |
-| [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | `names/overlay-truncate-keeps-setid` |
-| [On overlayfs, setgid without group execute permission survived a non-member's write](names-overlay-write-keeps-setgid.md) | `names/overlay-write-keeps-setgid` |
+| [On overlayfs, a link was unusable once another file had its first name](names-overlay-link-unusable-after-name-reuse.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a link was unusable after a rename over another link](names-overlay-link-unusable-after-other-link-replaced.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, `ln a b; rm a` of a lower file made `b` unusable](names-overlay-link-unusable-after-whiteout.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a link is unusable while the file is open without its first name](names-overlay-link-unusable.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [An open lower file with two links was deleted after its copy-up](names-overlay-linked-open-file-deleted-after-copy-up.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [With `metacopy=on`, a removed file was deleted while it was open](names-overlay-metacopy-removed-file-estale.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [With `metacopy=on`, `fstat` of an open, removed file gave `ESTALE`](names-overlay-metacopy-unwritten-file-estale.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a truncation from a user namespace kept the set-id bits](names-overlay-namespace-truncate-keeps-setid.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a file that was opened before its copy-up was deleted while open](names-overlay-open-file-deleted-after-copy-up.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [An overlay whose lower layer alone is on a user's mount can lose access to copied files](names-overlay-origin-estale-without-root.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a rename over one of two equally named `O_TMPFILE` files fails](names-overlay-rename-over-equally-named-tmpfile-estale.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a rename over a link fails once another file has its first name](names-overlay-rename-over-link-estale.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a rename over a file from `O_TMPFILE` failed with `EINVAL`](names-overlay-rename-over-open-tmpfile-einval.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, a user could not recreate a name in a sticky directory](names-overlay-sticky-directory-eperm.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [A rename over an `O_TMPFILE` file fails if it replaced a whiteout, or its directory is gone](names-overlay-tmpfile-over-whiteout-estale.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, another user's truncation kept the set-id bits](names-overlay-truncate-keeps-setid.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [On overlayfs, setgid without group execute permission survived a non-member's write](names-overlay-write-keeps-setgid.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [On a read-only mount, `getcwd` returned a temporary name during a remote exchange](names-read-only-exchange-has-temporary-name.md) | `names/read-only-exchange-has-temporary-name` |
 | [A read-only mount's superblock stays `rw` after a remote exchange](names-read-only-mount-remainders.md) |  |
 | [Another node's exchange with a directory without submounts detached a submount](names-remote-exchange-detaches-submount.md) | `names/remote-exchange-detaches-submount` |
 | [Another node's rename of a directory detached the mounts below it](names-remote-rename-detaches-mounts.md) | `names/remote-rename-detaches-mounts` |
-| [A mount that had had an overlayfs upper layer kept the space of removed files](names-removed-file-keeps-space-with-overlay.md) | `names/removed-file-keeps-space-with-overlay` |
+| [A mount that had had an overlayfs upper layer kept the space of removed files](names-removed-file-keeps-space-with-overlay.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [A race let a user move a directory without write access to it](names-rename-race-moves-forbidden-directory.md) | `names/rename-race-moves-forbidden-directory` |
 | [rename(x, x) left a live directory empty on one mount](names-rename-to-same-name-hides-entries.md) | `names/rename-to-same-name-hides-entries` |
-| [On a mount by a user other than root, `link` and `inotify_add_watch` fail on a name that another node replaces](names-replaced-file-errors-without-root.md) | `names/replaced-file-errors-without-root` |
+| [On a mount by a user other than root, `link` and `inotify_add_watch` fail on a name that another node replaces](names-replaced-file-errors-without-root.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [`link` gave `EPERM`, and `inotify_add_watch` `ESTALE`, on a name that another node replaces](names-replaced-file-false-errors.md) | `names/replaced-file-false-errors` |
 | [`fallocate` by root cleared setuid if the file had capabilities](names-root-fallocate-clears-setuid.md) | `names/root-fallocate-clears-setuid` |
-| [A user in a rootless container could not change its own files on overlayfs](names-rootless-overlay-eperm.md) | `names/rootless-overlay-eperm` |
+| [A user in a rootless container could not change its own files on overlayfs](names-rootless-overlay-eperm.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [`fallocate` ignored `CAP_FSETID`, and a non-owner's `chown(-1, -1)` of a set-id file succeeded](names-setid-bits-ignore-capabilities.md) | `names/setid-bits-ignore-capabilities` |
 | [Five calls kept a set-id bit that ext4 clears](names-setid-bits-kept.md) | `names/setid-bits-kept` |
 | [setxattr left the ctime, so an incremental backup omitted the file](names-setxattr-keeps-ctime.md) | `names/setxattr-keeps-ctime` |
@@ -296,7 +296,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`umount` failed with `EBUSY` directly after the mount](names-umount-busy-after-mount.md) | `names/umount-busy-after-mount` |
 | [`umount(2)` gives `EBUSY` during another node's rename or `chown`](names-umount-busy-during-remote-rename.md) | `names/umount-busy-during-remote-rename` |
 | [After a `chown` whose client dies, the new owner's `fchmod` fails on other nodes](names-unannounced-chown-fails-fchmod.md) | `names/unannounced-chown-fails-fchmod` |
-| [On a mount by a user other than root, a lookup during a remote rename can detach submounts](names-unprivileged-mount-loses-submounts.md) | `names/unprivileged-mount-loses-submounts` |
+| [On a mount by a user other than root, a lookup during a remote rename can detach submounts](names-unprivileged-mount-loses-submounts.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [An open file gives `EIO` after a remote `chmod`, if its mount cannot reach it](names-unreachable-open-file-gives-eio.md) | `names/unreachable-open-file-gives-eio` |
 | [A new leader granted space that a client still held as credit](new-leader-ignores-unreported-credit.md) |  |
 | [Workers, shard servers and writers that ran through a restore acted on the restored cluster](nodes-outlive-restore.md) |  |
@@ -345,7 +345,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`umount` failed with `EBUSY` because the mount was using itself](operator-umount-fails-on-idle-mount.md) | `operator/umount-fails-on-idle-mount` |
 | [`logmerge umount` unmounted the file system that covered the mount](operator-umount-removes-covering-mount.md) | `operator/umount-removes-covering-mount` |
 | [After `umount`, the mount's process still held the mount point's directory](operator-umount-returns-before-process-exit.md) | `operator/umount-returns-before-process-exit` |
-| [`umount` committed nothing if another namespace or a newer bind mount had the file system](operator-umount-skips-commit-with-other-mount.md) | `operator/umount-skips-commit-with-other-mount` |
+| [`umount` committed nothing if another namespace or a newer bind mount had the file system](operator-umount-skips-commit-with-other-mount.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [`umount` waited through a store outage although a bind mount remained](operator-umount-waits-despite-bind-mount.md) | `operator/umount-waits-despite-bind-mount` |
 | [`logmerge umount` waited for an earlier mount's process, and then failed](operator-umount-waits-for-earlier-process.md) | `operator/umount-waits-for-earlier-process` |
 | [A store on a full disk did not start after the upgrade](operator-upgrade-needs-free-store-space.md) |  |
@@ -395,7 +395,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [The library returned its retryable error after a partial write](programs-library-retryable-partial-write.md) |  |
 | [A writeback overwrote a later mtime](programs-mapped-store-overwrites-mtime.md) | `programs/mapped-store-overwrites-mtime` |
 | [The append barrier covered only 1,024 files in an outage](programs-outage-gives-many-appenders-sigxfsz.md) |  |
-| [In a server outage, an append through overlayfs gets `SIGXFSZ`](programs-overlay-outage-gives-append-sigxfsz.md) | `programs/overlay-outage-gives-append-sigxfsz` |
+| [In a server outage, an append through overlayfs gets `SIGXFSZ`](programs-overlay-outage-gives-append-sigxfsz.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [Another node's rename unmounted a job's tmpfs](programs-remote-rename-detaches-submount.md) | `programs/remote-rename-detaches-submount` |
 | [Two nodes got one `fcntl` write lock that was relative to `SEEK_END`](programs-seek-end-lock-excludes-nobody.md) | `programs/seek-end-lock-excludes-nobody` |
 | [Each release of a file examined every descriptor of a process under `ulimit -f`](programs-size-limit-makes-release-scan-descriptors.md) |  |

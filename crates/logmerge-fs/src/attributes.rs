@@ -156,11 +156,7 @@ impl Inode {
         }
         let changes_owner = changes.uid.is_some() || changes.gid.is_some();
         if !self.is_directory() && (changes_owner || changes.size_bytes.is_some() || changes.clear_setid) {
-            if !changes.keep_capabilities {
-                self.remove_privileges(operation, caller, changes.clear_setid)?;
-            } else if changes.clear_setid {
-                self.clear_setid_bits(caller);
-            }
+            self.remove_privileges(operation, caller, changes.clear_setid)?;
         }
         if let Some(permissions) = changes.permissions {
             self.value.mode = self.value.mode & !PERMISSION_MASK | permissions & PERMISSION_MASK;
@@ -193,8 +189,8 @@ impl Inode {
 
     fn clear_setid_bits(&mut self, caller: &FileSystem) {
         let mode = self.value.mode;
-        let clears_setgid =
-            mode & libc::S_ISGID != 0 && (mode & libc::S_IXGRP != 0 || !caller.may_thread_keep_setgid(self));
+        let clears_setgid = mode & libc::S_ISGID != 0
+            && (mode & libc::S_IXGRP != 0 || !caller.may_keep_setgid(self, self.value.gid));
         let setgid = if clears_setgid { libc::S_ISGID } else { 0 };
         self.value.mode &= !(libc::S_ISUID | setgid);
     }

@@ -295,6 +295,9 @@ impl FileSystem {
     ///
     /// Fails with `EIO` if a fence discarded a change of any caller, and no commit has reported that.
     pub async fn close(&self) -> Result<()> {
+        // A deletion can wait for a dead client's lock, and the caller's timeout must not end that wait before the commit.
+        // `Client::close` commits again, and reports a failure.
+        let _ = self.shared.client.commit().await;
         self.shared.orphans.reclaim_tracked(&self.shared.client).await;
         self.shared.client.close().await?;
         self.shared.losses.report_loss(self, None)?;
@@ -353,7 +356,6 @@ impl FileSystem {
                 descendant_guard.get_or_insert_with(|| self.shared.losses.guard_descendant(self.caller.id));
             }
         };
-        crate::call_commits::record_tracked_change(&transaction);
         self.shared.losses.record_change(transaction, self.caller.id, || self.get_caller_process(), inodes);
         Ok(output)
     }

@@ -756,10 +756,6 @@ impl HandleStatus {
     }
 
     /// The transactions with a change through this handle, except some that are committed.
-    pub fn list_transactions(&self) -> Vec<TransactionHandle> {
-        self.0.lock().uncommitted.clone()
-    }
-
     pub fn mark_failed(&self) {
         self.0.lock().is_failed = true;
     }

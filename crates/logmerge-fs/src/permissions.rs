@@ -12,7 +12,7 @@ use logmerge_format::{InodeNumber, InodeValue};
 
 use crate::error::ensure;
 use crate::inode::Inode;
-use crate::{AttributeChanges, Caller, FileSystem, Result, TimeChange};
+use crate::{AttributeChanges, FileSystem, Result, TimeChange};
 
 const WRITE_ACCESS: u32 = libc::W_OK as u32;
 const SEARCH_ACCESS: u32 = libc::X_OK as u32;
@@ -38,10 +38,6 @@ pub struct Credentials {
     pub mapped_uids: Vec<Range<u64>>,
     /// The same for gids.
     pub mapped_gids: Vec<Range<u64>>,
-    /// The caller's uid is root in that namespace, or owns it. An overlayfs that it has mounted acts with all capabilities.
-    pub is_namespace_administrator: bool,
-    /// The thread's own uid, if the kernel has overridden it for the request, as overlayfs does.
-    pub overridden_uid: Option<u32>,
 }
 
 /// What a kernel requests attributes for.
@@ -69,15 +65,10 @@ impl Credentials {
 }
 
 impl FileSystem {
-    /// Returns `None` if nothing is checked: for root, and without a kernel. Likewise, only the kernel checks a namespace's
-    /// administrator on the inodes that the namespace maps.
+    /// Returns `None` if nothing is checked: for root, and without a kernel.
     fn read_credentials(&self) -> Option<Credentials> {
         (self.caller.uid != 0).then_some(())?;
-        let mut credentials = self.shared.get_kernel()?.read_credentials(self.caller);
-        if credentials.is_namespace_administrator {
-            credentials.capabilities = u64::MAX;
-        }
-        Some(credentials)
+        Some(self.shared.get_kernel()?.read_credentials(self.caller))
     }
 
     /// Whether the kernel's last check of `item` for the caller used `inode` with its current permissions.
@@ -204,14 +195,6 @@ impl FileSystem {
         self.read_credentials().is_none_or(|credentials| {
             credentials.gids.contains(&gid) || credentials.has_capability(Capability::Fsetid, inode)
         })
-    }
-
-    /// The same for a write, truncation or `chown`. overlayfs requests those as its mounter, so the thread's own uid counts too.
-    pub(crate) fn may_thread_keep_setgid(&self, inode: &Inode) -> bool {
-        let may_keep =
-            |uid| self.with_caller(Caller { uid, ..self.caller }).may_keep_setgid(inode, inode.value.gid);
-        let get_overridden_uid = || self.shared.get_kernel()?.read_credentials(self.caller).overridden_uid;
-        may_keep(self.caller.uid) && get_overridden_uid().is_none_or(may_keep)
     }
 
     /// Whether the caller's `fallocate` clears set-id bits of `inode`. `CAP_FSETID` counts only if every uid is mapped.

@@ -16,7 +16,7 @@ use crate::inode::{Entry, Inode};
 use crate::losses::{Removal, RemovalCall};
 use crate::orphans::Cleanup;
 use crate::remove::check_expected_directory;
-use crate::{CreateOptions, FileSystem, FileType, Owner, RenameMode, Result, UnlinkedInode};
+use crate::{FileSystem, RenameMode, Result, UnlinkedInode};
 
 /// The arguments of [`FileSystem::try_rename`].
 pub struct RenameRequest<'a> {
@@ -26,8 +26,6 @@ pub struct RenameRequest<'a> {
     pub target: (InodeNumber, &'a OsStr),
     /// What happens to an existing `target`.
     pub mode: RenameMode,
-    /// `RENAME_WHITEOUT`: leaves the character device 0:0, with this owner, at `source`. Ignored by an exchange.
-    pub whiteout_owner: Option<Owner>,
     /// The directory that was at `target`. The rename fails with [`DirectoryMoved`](crate::ErrorKind::DirectoryMoved) if it has another name by now.
     pub expected_directory: Option<InodeNumber>,
     /// The directories that the rename probably moves. Their move lock is requested together with the rename's other locks.
@@ -89,7 +87,6 @@ impl FileSystem {
             source: (parent, name.as_ref()),
             target: (new_parent, new_name.as_ref()),
             mode,
-            whiteout_owner: None,
             expected_directory: None,
             probable_directories: [None; 2],
             target_ancestors: Vec::new(),
@@ -178,13 +175,6 @@ impl FileSystem {
                 None => operation.delete(source_key.clone())?,
             }
             self.move_inode(operation, source, (&source_directory, name), new_parent, &target_key)?;
-            if let owner @ Some(_) = request.whiteout_owner
-                && mode != RenameMode::Exchange
-            {
-                let options = CreateOptions { permissions: 0, umask: 0, owner };
-                self.link_new_inode(operation, parent, &source_key, FileType::CharacterDevice, options)?
-                    .store(operation)?;
-            }
             operation.touch_directory(parent)?;
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;

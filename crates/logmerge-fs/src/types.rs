@@ -155,8 +155,6 @@ pub struct AttributeChanges {
     pub mtime: Option<TimeChange>,
     /// Clears setuid, and setgid if the file is group-executable or a mount's caller is outside its group.
     pub clear_setid: bool,
-    /// Keeps the xattr `security.capability`, which a change of the owner or size otherwise removes.
-    pub keep_capabilities: bool,
 }
 
 /// What `rename` does with an existing destination.

@@ -37,6 +37,6 @@ pub use crate::file_cache::{TLB_BARRIER_ARGUMENT, run_tlb_barriers};
 pub use crate::mount::{Mount, mount};
 pub use crate::mount_process::open_mount_process;
 pub use crate::options::MountOptions;
-pub use crate::own_mount::mount_paths::unmount_path;
 pub use crate::session::commits::LOSSES_XATTR_NAME;
+pub use crate::session::requirements::check_mount_requirements;
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};

@@ -5,12 +5,12 @@
 use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::{AsFd, AsRawFd, OwnedFd};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::{Config, MountOption, Session, SessionACL};
+use fuser::{Config, Session, SessionACL};
 use futures::FutureExt;
 use logmerge_fs::{Directory, FileSystem, InodeNumber, TEMPORARY_DIRECTORY};
 use rustix::mount::UnmountFlags;
@@ -26,9 +26,9 @@ use crate::linux::process::check_proc_namespace;
 use crate::linux::request_buffer::REQUEST_BUFFER_BYTES;
 use crate::options::MountOptions;
 use crate::own_mount::call_without_descriptors;
-use crate::own_mount::mount_paths::{get_mount_id, unmount_path};
-use crate::session::block_mount::{FILE_SYSTEM_NAME, attach_mount, mount_on_loop_device};
-use crate::watchdog::WATCHDOG_ARGUMENT;
+use crate::own_mount::mount_paths::get_mount_id;
+use crate::session::block_mount::{attach_mount, mount_on_loop_device};
+use crate::session::requirements::check_mount_requirements;
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
@@ -46,8 +46,8 @@ pub struct Mount {
     _handshake_memory: Vec<u8>,
 }
 
-/// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. A mount made by
-/// root is open to every user; the kernel checks permissions. The program must handle [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT)
+/// Mounts `file_system` (connected with `Options::for_mount`) and serves it on background threads. The mount is open to
+/// every user; the kernel checks permissions. The process must pass [`check_mount_requirements`]. The program must handle [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT)
 /// and [`TLB_BARRIER_ARGUMENT`](crate::TLB_BARRIER_ARGUMENT), and no longer
 /// dumps core.
 pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountOptions) -> io::Result<Mount> {
@@ -58,6 +58,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         );
         return Err(io::Error::new(io::ErrorKind::InvalidInput, message));
     }
+    check_mount_requirements()?;
     check_proc_namespace()?;
     let subdirectory = match &options.subdirectory {
         Some(path) => Some(open_subdirectory(&file_system, path).await?),
@@ -68,15 +69,11 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let (session_state, path) = (state.clone(), mount_point.clone());
     let start_session = move || {
         filter_loader_variables(&path);
-        let session =
-            start_session(&session_state, &path).map_err(|error| describe_mount_error(error, &path))?;
+        let session = start_session(&session_state).map_err(|error| describe_mount_error(error, &path))?;
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
     let ((session, detached_mount), handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
-    let root_path = match &detached_mount {
-        Some(descriptor) => format!("/proc/self/fd/{}", descriptor.as_raw_fd()).into(),
-        None => mount_point.clone(),
-    };
+    let root_path = PathBuf::from(format!("/proc/self/fd/{}", detached_mount.as_raw_fd()));
     disable_core_dumps();
     state.own_mount.read_device_number(&root_path)?;
     state.files.set_reply_device(session.as_fd().try_clone_to_owned()?);
@@ -98,17 +95,18 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
 
     let attachment = get_mount_id(&root_path).zip(Some(session.as_fd().try_clone_to_owned()?));
-    // A STATFS of `umount` must find this walk.
-    let walk_guard = state.own_mount.announce_alias_walk();
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
-    if let Some(descriptor) = detached_mount {
-        let state = state.clone();
-        let attach = move || attach_block_mount(&state, ManuallyDrop::into_inner(descriptor), &mount_point);
-        tokio::task::spawn_blocking(attach).await??;
-    }
+    // No program can find the mount busy with this walk.
+    state.own_mount.cache_alias_directory_at(root_path).await;
+    let device_commits = state.device_commits.clone();
+    let attach = move || {
+        device_commits.start();
+        attach_mount(ManuallyDrop::into_inner(detached_mount), &mount_point)
+            .map_err(|error| describe_mount_error(error, &mount_point))
+    };
+    tokio::task::spawn_blocking(attach).await??;
     state.watchdog.start_process(watchdog_command).map_err(describe_watchdog_error)?;
-    state.own_mount.start_alias_walk(walk_guard);
     let fifo_state = state.clone();
     Ok(Mount {
         _subdirectory: subdirectory,
@@ -135,42 +133,13 @@ fn describe_mount_error(error: io::Error, mount_point: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={mount_point:?})"))
 }
 
-/// Blocks, and needs a running session.
-fn attach_block_mount(state: &MountState, detached_mount: OwnedFd, mount_point: &Path) -> io::Result<()> {
-    if !state.options.read_only
-        && let Err(error) = state.unmount_hook.install(detached_mount.as_fd(), WATCHDOG_ARGUMENT)
-    {
-        tracing::warn!(
-            %error,
-            "install unmount hook failed, so each change waits for its commit (it needs CAP_SYS_PACCT and CONFIG_BSD_PROCESS_ACCT)"
-        );
-    }
-    state.device_commits.start();
-    attach_mount(detached_mount, mount_point).map_err(|error| describe_mount_error(error, mount_point))
-}
-
-/// Blocks until the handshake has finished. A `fuseblk` mount is not attached yet, and is returned too.
-fn start_session(
-    state: &Arc<MountState>,
-    mount_point: &Path,
-) -> io::Result<(Session<Adapter>, Option<ManuallyDrop<OwnedFd>>)> {
-    let (adapter, options) = (Adapter::new(state.clone()), &state.options);
+/// Blocks until the handshake has finished. Also returns the mount, which is not attached yet.
+fn start_session(state: &Arc<MountState>) -> io::Result<(Session<Adapter>, ManuallyDrop<OwnedFd>)> {
     let mut config = Config::default();
-    config.n_threads = Some(options.get_thread_count()?);
-    config.acl = if rustix::process::geteuid().is_root() { SessionACL::All } else { SessionACL::Owner };
-    if options.uses_loop_device()? {
-        let (device, detached_mount) =
-            mount_on_loop_device(options.read_only, |directory| state.attach_committing_device(directory))?;
-        return Ok((Session::from_fd(adapter, device, config.acl, config)?, Some(detached_mount)));
-    }
-    config.mount_options = vec![
-        MountOption::FSName(FILE_SYSTEM_NAME.into()),
-        MountOption::Subtype(FILE_SYSTEM_NAME.into()),
-        MountOption::DefaultPermissions,
-        MountOption::NoAtime,
-        if options.read_only { MountOption::RO } else { MountOption::RW },
-    ];
-    Ok((Session::new(adapter, mount_point, &config)?, None))
+    config.n_threads = Some(state.options.get_thread_count()?);
+    let (device, detached_mount) =
+        mount_on_loop_device(state.options.read_only, |directory| state.attach_device(directory))?;
+    Ok((Session::from_fd(Adapter::new(state.clone()), device, SessionACL::All, config)?, detached_mount))
 }
 
 impl Mount {
@@ -185,11 +154,21 @@ impl Mount {
     ) -> io::Result<()> {
         let state = self.state.clone();
         let shutdown = state.watchdog.failure.run_until_cancelled(shutdown).shared();
+        let device_failure = async {
+            state.device_commits.failure.cancelled().await;
+            // The end of the session also ends the device.
+            if state.device_commits.session_end.is_cancelled()
+                || !is_connected(state.watchdog.device().as_fd())
+            {
+                std::future::pending().await
+            }
+        };
         let result = tokio::select! {
             result = &mut self.session_result => {
                 result.unwrap_or_else(|_| Err(io::Error::other("the FUSE session thread panicked")))
             }
             signal = shutdown.clone() => signal.ok_or_else(|| io::Error::other("the watchdog could not be restarted")),
+            () = device_failure => Err(io::Error::other("the loop device failed, so syncfs would not commit")),
         };
         let deadline = shutdown.then(|_| state.file_system.wait_for_commit_stall(commit_timeout)).shared();
         // Starts the timeout, if `shutdown` has completed.
@@ -222,7 +201,7 @@ impl Mount {
             let mount_point =
                 state.own_mount.find_mount_point(mount_id).filter(|_| is_connected(device.as_fd()));
             let Some(path) = mount_point else { return Ok(()) };
-            call_without_descriptors(move || unmount_path(&path, UnmountFlags::DETACH))
+            call_without_descriptors(move || Ok(rustix::mount::unmount(&path, UnmountFlags::DETACH)?))
                 .unwrap_or_else(|| Err(io::Error::other("the thread for the unmount failed")))
         }
     }

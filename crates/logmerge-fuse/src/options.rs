@@ -18,9 +18,6 @@ pub struct MountOptions {
     /// Leaves the placement of FUSE threads to the scheduler. Off by default because a busy caller's requests then
     /// wake other cores; turn it on if another tool sets their affinity. See `journal/fuse-thread-placement.md`.
     pub no_thread_placement: bool,
-    /// Makes root mount as other users do, without a loop device. Off by default because the kernel then forwards no `syncfs` or `umount`, so
-    /// each change must commit; turn it on in a container that has no loop devices. See `journal/unmount.md`.
-    pub no_loop_device: bool,
     /// Makes every change fail with `EROFS`.
     pub read_only: bool,
     /// The directory to mount instead of the root.
@@ -28,10 +25,6 @@ pub struct MountOptions {
 }
 
 impl MountOptions {
-    pub(crate) fn uses_loop_device(&self) -> io::Result<bool> {
-        Ok(!self.no_loop_device && crate::session::block_mount::may_mount_block_devices()?)
-    }
-
     pub(crate) fn get_thread_count(&self) -> io::Result<usize> {
         match self.thread_count {
             Some(0) => Err(io::Error::new(io::ErrorKind::InvalidInput, "thread_count must be at least 1")),

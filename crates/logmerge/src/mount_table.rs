@@ -5,25 +5,10 @@ use std::os::unix::ffi::OsStrExt;
 use std::os::unix::fs::MetadataExt;
 use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use anyhow::{Context, ensure};
 use rustix::fs::{AtFlags, CWD, StatxFlags};
 use rustix::mount::UnmountFlags;
-
-/// Fails if this user cannot mount a FUSE file system.
-pub fn check_fuse_access() -> anyhow::Result<()> {
-    std::fs::File::options().read(true).write(true).open("/dev/fuse").context(
-        "open /dev/fuse failed (a mount needs the fuse kernel module, and read and write access to that device)",
-    )?;
-    if !rustix::process::geteuid().is_root() {
-        Command::new("fusermount3")
-            .arg("--version")
-            .output()
-            .context("run fusermount3 failed (install fuse3)")?;
-    }
-    Ok(())
-}
 
 /// Returns the absolute path of `mount_point`, without symbolic links.
 pub fn resolve_mount_point(mount_point: &Path) -> anyhow::Result<PathBuf> {
@@ -89,6 +74,6 @@ pub fn reserve_mount_point(mount_point: &Path) -> anyhow::Result<UnixDatagram> {
 /// Without `UnmountFlags::DETACH`, fails if the file system is in use.
 pub fn unmount_file_system(mount_point: &Path, flags: UnmountFlags) -> anyhow::Result<()> {
     check_topmost_mount(mount_point)?;
-    logmerge_fuse::unmount_path(mount_point, flags)
+    rustix::mount::unmount(mount_point, flags)
         .with_context(|| format!("unmount failed (mount_point={})", mount_point.display()))
 }

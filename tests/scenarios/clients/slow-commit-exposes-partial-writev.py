@@ -1,7 +1,7 @@
-"""On a mount without a loop device, a direct read sees a part of a writev if the cluster stalls for 3 s.
+"""A direct read sees a part of a writev if the cluster stalls for 3 s.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control] [--aio]
---control uses a fuseblk mount. --aio writes through AIO.
+--control leaves the stores running. --aio writes through AIO.
 """
 
 import os
@@ -14,7 +14,7 @@ from pathlib import Path
 from fixture.asynchronous_io import AioContext
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
-from fixture.local_cluster import start_mount, start_small_cluster
+from fixture.local_cluster import start_small_cluster
 from fixture.processes import start_child
 
 BUFFER_COUNT, BUFFER_BYTES = 300, 8
@@ -24,7 +24,7 @@ STALL_SECONDS = 3
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster = start_small_cluster(binary, directory, mount_count=1)
-    root = cluster.mounts[0] if is_control else Path(start_mount(directory, "plain", ["--no-loop-device"]))
+    root = cluster.mounts[0]
     write_synced_file(root / "file", b"a" * FILE_BYTES)
     descriptor = os.open(root / "file", os.O_RDWR)
 
@@ -36,7 +36,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         time.sleep(0.3)
         return os.pread(descriptor, FILE_BYTES, 0)
 
-    for node in ("store-0", "store-1"):
+    for node in () if is_control else ("store-0", "store-1"):
         cluster.signal_node(node, signal.SIGSTOP)
     get_length = start_child(write_all_buffers)
     get_contents = start_child(read_after_delay)

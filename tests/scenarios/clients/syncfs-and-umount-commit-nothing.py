@@ -1,8 +1,7 @@
 """`sync -f` and `umount` succeed without a commit, so a crash of the node right afterward loses the files.
 
 Usage: syncfs-and-umount-commit-nothing.py LOGMERGE_BINARY [--control]
-Cases: `sync -f` and `umount` with --no-loop-device, and `umount` of a default mount that has a bind mount.
-With --control all cases use a default mount without a bind mount.
+Cases: `sync -f`, `umount`, and `sync -f` of a mount that has a bind mount. --control leaves out the bind mount.
 """
 
 import os
@@ -17,7 +16,7 @@ from fixture.network_cluster import NetworkCluster
 from fixture.processes import require, run_command, wait_until
 
 FILE_COUNT = 200
-CASES = [("sync", ["--no-loop-device"], False), ("umount", ["--no-loop-device"], False), ("umount", [], True)]
+CASES = [("sync", False), ("umount", False), ("sync", True)]
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
@@ -26,11 +25,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     bind_point.mkdir()
     cluster.kill_nodes(["mount-0"], signal.SIGTERM)
     results = []
-    for case_index, (command, options, has_bind_mount) in enumerate(
-        CASES[:2] if "--no-loop-device" in sys.argv else CASES
-    ):
-        options, has_bind_mount = ([], False) if is_control else (options, has_bind_mount)
-        cluster.start_nodes(["mount-0"], options)
+    for case_index, (command, has_bind_mount) in enumerate(CASES[:2] if is_control else CASES):
+        cluster.start_nodes(["mount-0"])
         require(wait_until(lambda: cluster.is_mounted("mount-0"), 60), "mount-0 did not start")
         if has_bind_mount:
             run_command("mount", "--bind", local, bind_point)
@@ -58,10 +54,10 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         timer.join()
         run_command("umount", "-c", "-l", bind_point, check=False)
         complete_count = sum(path.read_text() == "data" for path in (remote / name).iterdir())
-        results.append((command, options, f"{has_bind_mount=}", complete_count))
+        results.append((command, f"{has_bind_mount=}", complete_count))
     print(f"expected: each command exits 0 only after the commit, so {FILE_COUNT} files survive")
     for result in results:
-        print("actual:   {} {} {}: exit status 0, {} files survive".format(*result))
+        print("actual:   {} {}: exit status 0, {} files survive".format(*result))
     return any(result[-1] < FILE_COUNT for result in results)
 
 

@@ -1,4 +1,4 @@
-"""umount of a mount with the documented fstab option _netdev succeeds without a commit while another mount namespace has it.
+"""umount of a mount with the documented fstab option _netdev succeeds without a commit.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 The mount process is killed after umount has returned, as by a power-off. --control leaves out _netdev.
@@ -14,7 +14,7 @@ from pathlib import Path
 import fixture
 from fixture.isolation import run_scenario
 from fixture.loopback_cluster import start_servers_and_stores
-from fixture.processes import run_command
+from fixture.processes import run_command, send_signal
 
 
 def install_helper(binary, directory):
@@ -32,14 +32,10 @@ def run_test(binary, directory, is_control):
     install_helper(binary, directory)
     options = f"config={cluster.config_path},log={directory}/helper.log" + ("" if is_control else ",_netdev")
     run_command("mount", "--mkdir", "-t", "logmerge", "-o", options, "logmerge", local)
-    holder = subprocess.Popen(
-        ["unshare", "--mount", "sh", "-c", "echo; exec sleep 60"], stdout=subprocess.PIPE
-    )
-    holder.stdout.readline()
     process_id = int(subprocess.check_output(["pgrep", "--oldest", "--full", f"^logmerge mount .* {local}$"]))
     (local / "file").write_text("data")
     run_command("umount", local)
-    os.kill(process_id, signal.SIGKILL)
+    send_signal(process_id, signal.SIGKILL)
     names = os.listdir(remote)
     print(f"expected: names=['file']\nactual:   {names=}")
     return names != ["file"]

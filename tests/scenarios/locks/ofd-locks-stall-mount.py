@@ -1,7 +1,7 @@
-"""Processes that take open file description locks stall every call of a mount without a loop device for 2.5 s.
+"""Processes that take open file description locks stall every call of a mount for 2.5 s.
 
 Usage: ofd-locks-stall-mount.py LOGMERGE_BINARY [--control]
-No fault is injected. The mounts use --no-loop-device, as unprivileged mounts do. With --control the processes use flock.
+No fault is injected. With --control the processes use flock.
 """
 
 import fcntl
@@ -39,7 +39,7 @@ def lock_files(mount_point: Path, index: int, is_control: bool) -> None:
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    cluster = NetworkCluster(binary, directory, mount_count=2, mount_options=["--no-loop-device"])
+    cluster = NetworkCluster(binary, directory, mount_count=2)
     for index in range(4):
         (cluster.get_mount_point(0) / f"{index}.lock").touch()
     descriptor = os.open(cluster.get_mount_point(0) / "unrelated", os.O_WRONLY | os.O_CREAT)

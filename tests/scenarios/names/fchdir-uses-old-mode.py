@@ -1,4 +1,4 @@
-"""On a directory that its mount cannot refresh, the first check through a descriptor can use an old mode."""
+"""After another node's chmod of a directory, the first check through a descriptor must use the new mode."""
 
 from fixture.isolation import run_variant
 

@@ -1,9 +1,9 @@
 """Once an overlay is mounted again with a cold cache, each file that it had copied up works for one call and then fails with ESTALE.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--same-node] [--hide-stacks] [--local-upper] [--local-lower] [--options=OVERLAY_OPTIONS]
-The second overlay mount is on another node, or with --same-node on the first after a remount of logmerge.
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--same-node] [--options=OVERLAY_OPTIONS]
+The lower layer is on logmerge. The second overlay mount is on another node, or with --same-node on the first after a remount of logmerge.
 --control looks the lower file up first, so that the kernel has a connected dentry of it.
-With --link the lower file has two links. With --hide-stacks the mounts cannot read their callers' kernel stacks, like those of users other than root.
+With --link the lower file has two links.
 """
 
 import os
@@ -19,15 +19,11 @@ EXTRA_OPTIONS = "".join(f",{word[10:]}" for word in sys.argv if word.startswith(
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    prefix = ["setpriv", "--bounding-set=-sys_ptrace"] if "--hide-stacks" in sys.argv else []
-    cluster = LocalCluster(
-        binary, directory, "--workers=1", "--store-capacity=1GiB", mount_count=2, prefix=prefix
-    )
+    cluster = LocalCluster(binary, directory, "--workers=1", "--store-capacity=1GiB", mount_count=2)
     root, merged = cluster.mounts[0], directory / "merged"
 
     def get_layer(name: str) -> Path:
-        option = "--local-lower" if name == "lower" else "--local-upper"
-        return (directory if option in sys.argv else root) / name
+        return (root if name == "lower" else directory) / name
 
     def mount_overlay() -> None:
         options = ",".join(f"{name}dir={get_layer(name)}" for name in ("lower", "upper", "work"))

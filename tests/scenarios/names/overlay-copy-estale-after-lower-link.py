@@ -17,11 +17,11 @@ def run_test(binary, directory, is_control):
     merged = directory / "merged"
 
     def mount_overlay(root):
-        options = ",".join(f"{name}dir={root / name}" for name in ("lower", "upper", "work"))
+        options = f"lowerdir={root}/lower,upperdir={directory}/upper,workdir={directory}/work"
         run_command("mount", "--mkdir", "-t", "overlay", "-o", options, "overlay", merged)
 
-    for name in ("lower", "upper", "work"):
-        (roots[0] / name).mkdir()
+    for path in (roots[0] / "lower", directory / "upper", directory / "work"):
+        path.mkdir()
     write_file(roots[0] / "lower/config", b"old\n")
     mount_overlay(roots[0])
     run_shell(f"echo new >> {merged}/config")

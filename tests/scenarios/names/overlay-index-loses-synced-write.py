@@ -26,12 +26,12 @@ def run_test(binary, directory, is_control):
     merged = directory / "merged"
 
     def mount_overlay(root):
-        options = ",".join(f"{name}dir={root / name}" for name in ("lower", "upper", "work")) + ",index=on"
+        options = f"lowerdir={root}/lower,upperdir={directory}/upper,workdir={directory}/work,index=on"
         options += "" if "--no-metacopy" in sys.argv else ",metacopy=on"
         run_command("mount", "--mkdir", "-t", "overlay", "-o", options, "overlay", merged)
 
-    for name in ("lower", "upper", "work"):
-        (roots[0] / name).mkdir()
+    for path in (roots[0] / "lower", directory / "upper", directory / "work"):
+        path.mkdir()
     write_file(roots[0] / "lower/first", b"old")
     os.link(roots[0] / "lower/first", roots[0] / "lower/second")
     mount_overlay(roots[0])
@@ -48,7 +48,7 @@ def run_test(binary, directory, is_control):
         "second": try_call(read_file, second),
         "open_for_append": try_call(lambda: os.close(os.open(second, os.O_WRONLY | os.O_APPEND))),
         "first": try_call(read_file, first),
-        "upper": read_file(roots[0] / "upper/first"),
+        "upper": read_file(directory / "upper/first"),
     }
     expected = dict(zip(actual, [True, 1, "ok", b"new", "ok", b"new", b"new"]))
     print(f"expected: {expected}\nactual:   {actual}")

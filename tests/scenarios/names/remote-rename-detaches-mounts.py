@@ -1,30 +1,22 @@
 """A rename of a directory on mount A detaches the mounts below it on mount B, if B looks up the old name meanwhile.
 
-Usage: SCRIPT LOGMERGE [--control] [--legacy-kernel] [--hide-stacks]
---control leaves out the process that polls the old name. With --hide-stacks the mounts cannot read its kernel stack, like those of
-users other than root.
+Usage: SCRIPT LOGMERGE [--control] [--legacy-kernel]
+--control leaves out the process that polls the old name.
 """
 
 import os
-import sys
 import time
 
 from fixture.files import check_result, libc, read_file, try_call, write_file
 from fixture.isolation import IS_CONTROL, run_scenario
-from fixture.local_cluster import LocalCluster, start_cluster
+from fixture.local_cluster import start_cluster
 from fixture.processes import start_child
 
 ROUND_COUNT = 50
 
 
 def main(binary, directory, is_control):
-    if "--hide-stacks" in sys.argv:
-        prefix = ["setpriv", "--bounding-set=-sys_ptrace"]
-        mount_a, mount_b = LocalCluster(
-            binary, directory, "--workers=1", "--store-capacity=1GiB", prefix=prefix
-        ).mounts
-    else:
-        mount_a, mount_b = start_cluster(directory)
+    mount_a, mount_b = start_cluster(directory)
     detached_count = 0
     for index in range(ROUND_COUNT):
         os.makedirs(f"{mount_a}/old-{index}/scratch")

@@ -1,18 +1,17 @@
 """While another node replaces a file by rename, a non-owner's link gives EPERM and inotify_add_watch ESTALE.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--hide-stacks]
-With --control another file is replaced. With --hide-stacks the mounts cannot read their callers' kernel stacks.
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+With --control another file is replaced.
 """
 
 import os
-import sys
 import time
 from collections import Counter
 from pathlib import Path
 
 from fixture.files import check_result, get_result, libc, write_file
 from fixture.isolation import run_scenario
-from fixture.local_cluster import LocalCluster, start_cluster
+from fixture.local_cluster import start_cluster
 from fixture.processes import start_child
 
 IN_MODIFY = 2
@@ -43,12 +42,7 @@ def count_results(root: str, deadline: float) -> Counter[str]:
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    if "--hide-stacks" in sys.argv:
-        prefix = ["setpriv", "--bounding-set=-sys_ptrace"]
-        cluster = LocalCluster(binary, directory, "--workers=1", "--store-capacity=1GiB", prefix=prefix)
-        local, remote = map(str, cluster.mounts)
-    else:
-        local, remote = start_cluster(directory)
+    local, remote = start_cluster(directory)
     os.umask(0)
     os.chmod(local, 0o777)
     replace_file(remote, "file")

@@ -23,35 +23,29 @@ def append_byte(path):
     os.write(os.open(path, os.O_WRONLY | os.O_APPEND), b"x")
 
 
-# Name: (the mode of root's file, the caller, whether it is reached through overlayfs, the call).
+# Name: (the mode of root's file, the caller, the call).
 CASES = {
-    "write through overlayfs": (0o4777, USER_ID, True, append_byte),
-    "fallocate(KEEP_SIZE)": (0o4777, USER_ID, False, lambda path: allocate_range(path, FALLOC_FL_KEEP_SIZE)),
-    "chown(-1, -1)": (0o4777, 0, False, lambda path: os.chown(path, -1, -1)),
-    "write to 2666": (0o2666, USER_ID, False, append_byte),
-    "truncate of 2666": (0o2666, USER_ID, False, lambda path: os.truncate(path, 1)),
+    "fallocate(KEEP_SIZE)": (0o4777, USER_ID, lambda path: allocate_range(path, FALLOC_FL_KEEP_SIZE)),
+    "chown(-1, -1)": (0o4777, 0, lambda path: os.chown(path, -1, -1)),
+    "write to 2666": (0o2666, USER_ID, append_byte),
+    "truncate of 2666": (0o2666, USER_ID, lambda path: os.truncate(path, 1)),
 }
 CONTROL_CASES = {
-    "write": (0o4777, USER_ID, False, append_byte),
-    "fallocate(0)": (0o4777, USER_ID, False, lambda path: allocate_range(path, 0)),
-    "chown(0, 0)": (0o4777, 0, False, lambda path: os.chown(path, 0, 0)),
-    "write to 2777": (0o2777, USER_ID, False, append_byte),
+    "write": (0o4777, USER_ID, append_byte),
+    "fallocate(0)": (0o4777, USER_ID, lambda path: allocate_range(path, 0)),
+    "chown(0, 0)": (0o4777, 0, lambda path: os.chown(path, 0, 0)),
+    "write to 2777": (0o2777, USER_ID, append_byte),
 }
 
 
 def run_calls(root):
-    for name in ("plain", "lower", "upper", "work", "merged"):
-        os.mkdir(f"{root}/{name}", 0o755)
-    options = f"lowerdir={root}/lower,upperdir={root}/upper,workdir={root}/work"
-    check_result(libc.mount(b"overlay", f"{root}/merged".encode(), b"overlay", 0, options.encode()))
     modes = {}
-    for name, (mode, uid, uses_overlay, call) in (CONTROL_CASES if IS_CONTROL else CASES).items():
-        path = f"{root}/{'merged' if uses_overlay else 'plain'}/{name}"
+    for name, (mode, uid, call) in (CONTROL_CASES if IS_CONTROL else CASES).items():
+        path = f"{root}/{name}"
         write_file(path, b"data")
         os.chmod(path, mode)
         start_child(lambda: call(path), uid)()
         modes[name] = f"{os.stat(path).st_mode & 0o7777:o}"
-    check_result(libc.umount2(f"{root}/merged".encode(), 2))
     return modes
 
 

@@ -1,7 +1,7 @@
-"""After another node's chmod, open and read of an open file fail with EIO if its mount cannot reach the inode.
+"""After another node's chmod, open and read of an open file must succeed, although only a user may search the mount's root.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
-The mount process may neither search its root nor inspect the caller. With --control it may search its root.
+With --control every user may search it.
 """
 
 import os
@@ -24,10 +24,7 @@ def read_after_chmod(local: Path, remote: Path) -> dict[str, object]:
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    prefix = ["setpriv", "--bounding-set=-dac_override,-dac_read_search,-sys_ptrace"]
-    local, remote = LocalCluster(
-        binary, directory, "--workers=1", "--store-capacity=1GiB", prefix=prefix
-    ).mounts
+    local, remote = LocalCluster(binary, directory, "--workers=1", "--store-capacity=1GiB").mounts
     os.chown(remote, UID, UID)
     os.chmod(remote, 0o755 if is_control else 0o700)
     results = start_child(lambda: read_after_chmod(local / "file", remote / "file"), UID)()

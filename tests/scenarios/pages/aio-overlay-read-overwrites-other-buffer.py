@@ -1,14 +1,13 @@
-"""One io_submit reads two files on overlayfs into a shared mapping. The second file's data also lands in the first buffer.
+"""One io_submit reads two files of an overlay's lower layer into a shared mapping. The second file's data also lands in the first buffer.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--direct]
---control submits each read by itself. --direct opens the inputs with O_DIRECT instead of O_RDWR.
+Usage: SCRIPT LOGMERGE_BINARY [--control]
+--control submits each read by itself.
 """
 
 import ctypes
 import mmap
 import os
 import struct
-import sys
 from pathlib import Path
 
 from fixture.asynchronous_io import AioContext, call_kernel
@@ -17,7 +16,6 @@ from fixture.isolation import run_scenario
 from fixture.local_cluster import start_cluster
 
 LENGTH = 4096
-OPEN_FLAGS = os.O_RDONLY | os.O_DIRECT if "--direct" in sys.argv else os.O_RDWR
 
 
 def submit_reads(context: AioContext, reads: list) -> None:
@@ -36,18 +34,17 @@ def submit_reads(context: AioContext, reads: list) -> None:
 
 def concatenate_files(root: Path, reader_root: Path, is_control: bool) -> list:
     os.chdir(root)
-    for name in ("lower", "upper", "work", "merged"):
+    for name in ("lower", "empty", "merged"):
         os.mkdir(name)
-    check_result(
-        libc.mount(b"overlay", b"merged", b"overlay", 0, b"lowerdir=lower,upperdir=upper,workdir=work")
-    )
     for name in "AB":
-        write_synced_file(f"merged/{name}", name.encode() * LENGTH)
+        write_synced_file(f"lower/{name}", name.encode() * LENGTH)
+    check_result(libc.mount(b"overlay", b"merged", b"overlay", 0, b"lowerdir=lower:empty"))
     write_synced_file("output", bytes(2 * LENGTH))
     mapping = mmap.mmap(os.open("output", os.O_RDWR), 2 * LENGTH)
     address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
     reads = [
-        (os.open(f"merged/{name}", OPEN_FLAGS), address + index * LENGTH) for index, name in enumerate("AB")
+        (os.open(f"merged/{name}", os.O_RDONLY | os.O_DIRECT), address + index * LENGTH)
+        for index, name in enumerate("AB")
     ]
     context = AioContext()
     for batch in [[read] for read in reads] if is_control else [reads]:

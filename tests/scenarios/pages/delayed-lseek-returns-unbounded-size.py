@@ -3,10 +3,8 @@
 Usage: delayed-lseek-returns-unbounded-size.py LOGMERGE_BINARY [--control]
 The lease is 2 s. A SCHED_FIFO process occupies the caller's core for 0.9 s, from just before the mount's reply.
 With --control it does so for 0.12 s. With --check-delay the append must also take less than a third of the lease.
-The mounts lack CAP_SYS_NICE, with which they would give the caller CPU time, unless --with-sys-nice is given.
 """
 
-import ctypes
 import mmap
 import os
 import signal
@@ -16,11 +14,10 @@ from pathlib import Path
 
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, start_process
+from fixture.processes import start_process
 from fixture.scheduling import occupy_core, reserve_core
 
 ATTEMPT_COUNT = 8
-PR_CAPBSET_DROP, CAP_SYS_NICE = 24, 23
 LINE = b"x" * 100
 results = memoryview(mmap.mmap(-1, 8)).cast("q")
 
@@ -32,8 +29,6 @@ def seek_to_end(descriptor: int, core: int) -> None:
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     core = reserve_core()
-    if "--with-sys-nice" not in sys.argv:
-        require(ctypes.CDLL(None).prctl(PR_CAPBSET_DROP, CAP_SYS_NICE, 0, 0, 0) == 0, "prctl failed")
     cluster = NetworkCluster(binary, directory, mount_count=2, settings=["lease=2s"])
     max_seconds = 0.0
     for attempt in range(1, ATTEMPT_COUNT + 1):

@@ -1,4 +1,4 @@
-"""After another node's write, a mapping without a descriptor raises SIGBUS on a lazily unmounted mount in a user namespace.
+"""After another node's write, a mapping without a descriptor raises SIGBUS on a lazily unmounted mount.
 
 Usage: detached-mount-raises-sigbus.py LOGMERGE_BINARY [--control] [--last-page]
 With --control the mount stays attached. With --last-page the access is to the partial last page.
@@ -8,14 +8,13 @@ import ctypes
 import mmap
 import os
 import sys
-from pathlib import Path
 
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_cluster, start_mount
 from fixture.processes import EXCEPTION_STATUS, require, run_in_child
 
-CLONE_NEWNS, CLONE_NEWUSER, MNT_DETACH, PR_SET_DUMPABLE = 0x20000, 0x10000000, 2, 4
+MNT_DETACH, PR_SET_DUMPABLE = 2, 4
 FILE_BYTES = 3 * mmap.PAGESIZE + 100
 OFFSET = FILE_BYTES - 1 if "--last-page" in sys.argv else mmap.PAGESIZE
 libc = ctypes.CDLL(None)
@@ -23,10 +22,7 @@ libc.mmap.restype = ctypes.c_void_p
 
 
 def read_after_remote_write(directory, writer, is_control):
-    require(libc.unshare(CLONE_NEWUSER | CLONE_NEWNS) == 0, "unshare failed")
-    for name, text in [("setgroups", "deny"), ("uid_map", "0 0 1"), ("gid_map", "0 0 1")]:
-        Path("/proc/self", name).write_text(text)
-    mount_point = start_mount(directory, "container", ["--no-loop-device"])
+    mount_point = start_mount(directory, "detached")
     descriptor = os.open(f"{mount_point}/file", os.O_RDONLY)
     address = libc.mmap(None, FILE_BYTES, mmap.PROT_READ, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
     os.close(descriptor)

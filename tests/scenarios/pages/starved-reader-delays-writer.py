@@ -5,4 +5,4 @@ Usage: starved-reader-delays-writer.py LOGMERGE_BINARY [--control]
 
 from fixture.isolation import run_variant
 
-run_variant("pages/delayed-lseek-returns-unbounded-size", "--check-delay", "--with-sys-nice")
+run_variant("pages/delayed-lseek-returns-unbounded-size", "--check-delay")

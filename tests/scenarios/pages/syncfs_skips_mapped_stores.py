@@ -1,4 +1,4 @@
-"""On a mount without a loop device, syncfs succeeds before a store through a mapping is committed.
+"""syncfs must commit a store through a mapping.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 With --control the program calls msync instead.
@@ -13,9 +13,7 @@ from fixture.network_cluster import NetworkCluster
 
 
 def run_test(binary, directory, is_control):
-    cluster = NetworkCluster(
-        binary, directory, mount_count=2, settings=["commit_interval=1h"], mount_options=["--no-loop-device"]
-    )
+    cluster = NetworkCluster(binary, directory, mount_count=2, settings=["commit_interval=1h"])
     local, remote = cluster.mount_points
     write_synced_file(local / "file", b"old")
     descriptor = os.open(local / "file", os.O_RDWR)

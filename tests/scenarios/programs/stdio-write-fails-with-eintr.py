@@ -1,8 +1,7 @@
 """`fflush` fails with EINTR, without any signal, and drops its buffer after another node wrote a disjoint range of the file.
 
 Usage: stdio-write-fails-with-eintr.py LOGMERGE_BINARY [--control]
-The mounts lack CAP_SYS_PTRACE, as in a default container, and the writer is another user's.
-With --control they have that capability.
+The writer is an ordinary user's. With --control it is root's.
 """
 
 import ctypes
@@ -11,11 +10,11 @@ import mmap
 import os
 from pathlib import Path
 
-from fixture.isolation import run_scenario
+from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import require, start_process, wait_until
 
-PR_CAPBSET_DROP, CAP_SYS_PTRACE, NOBODY_ID = 24, 19, 65534
+NOBODY_ID = 65534
 LINES = [b"first\n", b"second\n", b"third\n"]
 libc = ctypes.CDLL(None, use_errno=True)
 libc.fopen.restype = ctypes.c_void_p
@@ -24,7 +23,7 @@ IS_OPEN, IS_EXTENDED, ERROR_NUMBER = range(3)
 
 
 def write_lines(path: Path) -> None:
-    os.setuid(NOBODY_ID)
+    os.setuid(0 if IS_CONTROL else NOBODY_ID)
     stream = ctypes.c_void_p(libc.fopen(bytes(path), b"w"))
     for line in LINES:
         libc.fputs(line, stream)
@@ -36,7 +35,6 @@ def write_lines(path: Path) -> None:
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    require(is_control or libc.prctl(PR_CAPBSET_DROP, CAP_SYS_PTRACE, 0, 0, 0) == 0, "PR_CAPBSET_DROP failed")
     directory.chmod(0o755)
     cluster = NetworkCluster(binary, directory, mount_count=2)
     local_path, remote_path = (cluster.get_mount_point(index) / "file" for index in range(2))

@@ -3,16 +3,14 @@
 use std::ffi::OsStr;
 
 use fuser::{FileHandle, RequestId};
-use logmerge_fs::{AclKind, AttributeChanges, Attributes, Error, FileSystem, FileType, InodeNumber, Result};
+use logmerge_fs::{AttributeChanges, Attributes, Error, FileSystem, FileType, InodeNumber, Result};
 use rustix::thread::CapabilitySet;
 
 use super::KernelAttributes;
 use crate::files::Assignment;
 use crate::linux::convert::GENERATION;
 use crate::linux::encoded_reply::EncodedReply;
-use crate::linux::process::{
-    ThreadStatus, has_own_user_ids, is_copying_up, read_call_registers, read_credentials,
-};
+use crate::linux::process::{ThreadStatus, has_own_user_ids, read_call_registers, read_credentials};
 
 /// The attributes to reply with, unless the request has been answered, and a guard to drop afterward.
 pub type AssignmentReply = Option<(Attributes, Assignment)>;
@@ -35,11 +33,7 @@ async fn is_calling_chown(thread_id: u32) -> Option<bool> {
 /// A `chown` that would clear a set-id bit needs the right to change the mode. The kernel omits that check for FUSE.
 async fn check_chown_mode_change(caller: &FileSystem, inode: InodeNumber) -> Result<()> {
     let (status, credentials) = (ThreadStatus::read(caller.caller().id), read_credentials(caller.caller()));
-    // overlayfs has checked the thread's own credentials.
-    if caller.caller().uid == 0
-        || credentials.overridden_uid.is_some()
-        || status.has_capability(CapabilitySet::FOWNER)
-    {
+    if caller.caller().uid == 0 || status.has_capability(CapabilitySet::FOWNER) {
         return Ok(());
     }
     let Attributes { permissions, uid, gid, file_type, .. } = caller.get_attributes(inode).await?;
@@ -64,37 +58,13 @@ async fn must_empty_request_clear_setid(caller: &FileSystem, inode: InodeNumber)
     }
 }
 
-/// overlayfs sets the xattrs of a copy before its size and owner. The copy is an `O_TMPFILE` file from Linux 6.1 on. A false
-/// positive is harmless: before a `truncate` or `chown`, the kernel removes the capabilities with a REMOVEXATTR.
-async fn may_be_overlay_copy(caller: &FileSystem, inode: InodeNumber) -> Result<bool> {
-    Ok(caller.get_attributes(inode).await?.link_count == 0 || is_copying_up(caller.caller().id).await)
-}
-
 impl KernelAttributes {
-    /// Runs a SETXATTR of an ACL.
-    pub async fn set_acl(
-        &self,
-        caller: &FileSystem,
-        inode: InodeNumber,
-        kind: AclKind,
-        value: &[u8],
-        clears_setgid: bool,
-    ) -> Result<()> {
-        caller.set_acl(inode, kind, value, clears_setgid).await?;
-        // The reply has no attributes, and overlayfs then copies the kernel's mode without a request.
-        if kind == AclKind::Access {
-            self.update_owner(caller, inode).await;
-        }
-        Ok(())
-    }
-
     /// Runs a REMOVEXATTR. A `chown` removes the file's capabilities before its SETATTR.
     pub async fn remove_xattr(&self, caller: &FileSystem, inode: InodeNumber, name: &OsStr) -> Result<()> {
         if name == "security.capability" && Box::pin(is_calling_chown(caller.caller().id)).await == Some(true)
         {
             Box::pin(check_chown_mode_change(caller, inode)).await?;
         }
-        self.overlay_copies.record_xattr_use(inode, name);
         caller.remove_xattr(inode, name).await
     }
 
@@ -108,10 +78,6 @@ impl KernelAttributes {
         mut changes: AttributeChanges,
     ) -> Result<AssignmentReply> {
         changes.clear_setid |= changes.uid.or(changes.gid).is_some();
-        // overlayfs sets the mode of a copy before its owner, and FUSE sends the same request as for a `chown`.
-        if changes.uid.and(changes.gid).is_some() && Box::pin(is_copying_up(caller.caller().id)).await {
-            changes.clear_setid = false;
-        }
         let files = &self.files;
         let change = async {
             // Such a request only has the size assigned, and must not change the ctime.
@@ -120,18 +86,6 @@ impl KernelAttributes {
             }
             if changes.size_bytes.is_some() && handle.is_none() {
                 self.recheck_access(caller, inode, libc::W_OK).await?;
-            }
-            if self.has_upper_layer()
-                && handle.is_none()
-                && (changes.size_bytes.is_some() || changes.uid.is_some())
-            {
-                changes.keep_capabilities = Box::pin(may_be_overlay_copy(caller, inode)).await?;
-                // Every copy-up sets both ids. Other users' mounts cannot read the stack.
-                if changes.uid.and(changes.gid).is_some()
-                    && (changes.keep_capabilities || !rustix::process::geteuid().is_root())
-                {
-                    self.overlay_copies.record_copy(inode);
-                }
             }
             if changes == AttributeChanges::default() {
                 changes.clear_setid = Box::pin(must_empty_request_clear_setid(caller, inode)).await?;

@@ -5,12 +5,10 @@ mod changes;
 mod directory_times;
 mod evicted_owners;
 mod link_counts;
-mod overlay_copies;
 mod permission_refresh;
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 
 use fuser::{FileHandle, RequestId};
 use logmerge_fs::{Attributes, FileSystem, InodeNumber, Result};
@@ -19,7 +17,6 @@ pub use self::changes::AssignmentReply;
 use self::directory_times::DirectoryTimePolicy;
 use self::link_counts::PendingRemovals;
 pub use self::link_counts::RemovalGuard;
-use self::overlay_copies::OverlayCopies;
 use self::permission_refresh::KernelPermissions;
 use crate::file_cache::{AttributeUse, RequestGuard};
 use crate::files::OpenFiles;
@@ -50,8 +47,6 @@ pub struct KernelAttributes {
     directory_time_policy: DirectoryTimePolicy,
     permissions: KernelPermissions,
     pending_removals: Arc<PendingRemovals>,
-    has_upper_layer: AtomicBool,
-    pub overlay_copies: OverlayCopies,
 }
 
 impl KernelAttributes {
@@ -61,28 +56,8 @@ impl KernelAttributes {
         own_mount: Arc<OwnMount>,
         watchdog: Arc<Watchdog>,
     ) -> Self {
-        let (directory_time_policy, permissions, pending_removals, has_upper_layer, overlay_copies) =
-            Default::default();
-        Self {
-            file_system,
-            files,
-            own_mount,
-            watchdog,
-            directory_time_policy,
-            permissions,
-            pending_removals,
-            has_upper_layer,
-            overlay_copies,
-        }
-    }
-
-    pub fn record_upper_layer(&self) {
-        self.has_upper_layer.store(true, Ordering::SeqCst);
-    }
-
-    /// Whether an overlayfs may have its upper layer on this mount.
-    pub fn has_upper_layer(&self) -> bool {
-        self.has_upper_layer.load(Ordering::SeqCst)
+        let (directory_time_policy, permissions, pending_removals) = Default::default();
+        Self { file_system, files, own_mount, watchdog, directory_time_policy, permissions, pending_removals }
     }
 
     /// Makes the kernel forget the ACLs of `inode`, and discard the attributes and ACLs in the replies to earlier requests.

@@ -43,7 +43,7 @@ impl DentryExchange {
     }
 }
 
-/// Runs `call` in a mount namespace of its own, in which the mount is writable. Needs `CAP_SYS_ADMIN`.
+/// Runs `call` in a mount namespace of its own, in which the mount is writable.
 /// The superblock is writable meanwhile, but each other mount has a read-only flag of its own.
 fn call_with_writable_mount(
     own_mount: &OwnMount,
@@ -68,7 +68,7 @@ fn call_with_writable_mount(
     result
 }
 
-/// Gives the calling thread a mount namespace of its own, without the mounts below its root. Needs `CAP_SYS_ADMIN`.
+/// Gives the calling thread a mount namespace of its own, without the mounts below its root.
 fn enter_empty_namespace() -> rustix::io::Result<()> {
     // SAFETY: no descriptor is unshared.
     unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
@@ -87,7 +87,7 @@ impl KernelDirectories {
         }
     }
 
-    /// Fails unless each directory now has the other's name. The kernel refuses without write permission, and on a read-only mount without `CAP_SYS_ADMIN`.
+    /// Fails unless each directory now has the other's name.
     pub(super) async fn try_exchange_dentries(
         self: &Arc<Self>,
         dentries: [Dentry; 2],

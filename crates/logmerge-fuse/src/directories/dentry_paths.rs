@@ -28,7 +28,7 @@ pub fn unshare_working_directory() -> Result<(), Errno> {
     unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }
 }
 
-/// Opens the root of the working directory's mount. Needs `CAP_DAC_READ_SEARCH`.
+/// Opens the root of the working directory's mount.
 fn open_root_by_handle() -> Result<OwnedFd, Errno> {
     let flags = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: the kernel only reads the handle, and returns a new descriptor.

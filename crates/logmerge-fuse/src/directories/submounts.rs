@@ -19,7 +19,7 @@ use crate::linux::process::{KernelFunctions, wait_for_runnable_threads};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Whether the thread's LOOKUP is the revalidation of a dentry. Only root can tell.
+/// Whether the thread's LOOKUP is the revalidation of a dentry. `None` if its stack does not show that.
 async fn is_revalidating(thread_id: u32) -> Option<bool> {
     Some(KernelFunctions::read_lookup_stack(thread_id).await?.contains_any(&["fuse_dentry_revalidate"]))
 }

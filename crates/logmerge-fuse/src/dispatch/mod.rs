@@ -12,7 +12,7 @@ mod modified_pages;
 mod replies;
 mod requests;
 mod state;
-mod sync_commands;
+mod umount_timeouts;
 mod xattrs;
 
 use std::ops::Deref;
@@ -32,7 +32,7 @@ use crate::file_cache::run_until_aborted;
 use crate::linux::convert::from_node_id;
 use crate::linux::process::ThreadStatus;
 use crate::linux::request_buffer::populate_request_buffer;
-use crate::session::request_commits::{CommitPolicy, run_and_commit};
+use crate::session::commits::run_and_commit;
 use crate::sharded::Sharded;
 
 pub trait ErrorReply: Send + 'static {
@@ -63,8 +63,6 @@ pub enum RequestKind {
     Mutation,
     /// Like `Mutation`, but removes a name. After `EINTR`, the kernel would unhash its dentries and detach the mounts below them.
     Removal,
-    /// Like `Mutation`, but its reply opens a handle.
-    Opening,
     /// Like `Ordinary`, but no caller is refused.
     Unrestricted,
     /// Like `Unrestricted`, but its thread may not be waiting for it.
@@ -143,7 +141,6 @@ pub struct Adapter {
     pending_requests: Arc<Sharded<HashMap<RequestId, PendingRequest>>>,
     runtime: Handle,
     deferred_counter: Counter,
-    commit_policy: CommitPolicy,
 }
 
 impl Adapter {
@@ -151,27 +148,11 @@ impl Adapter {
         let metrics = &state.file_system.environment().metrics;
         let deferred_counter =
             metrics.register_metric("fuse_deferred_requests", "FUSE requests that had to wait");
-        Self {
-            state,
-            pending_requests: Arc::default(),
-            runtime: Handle::current(),
-            deferred_counter,
-            commit_policy: CommitPolicy::EveryChange,
-        }
+        Self { state, pending_requests: Arc::default(), runtime: Handle::current(), deferred_counter }
     }
 
     fn to_inode(&self, node_id: INodeNo) -> InodeNumber {
         from_node_id(node_id, self.state.own_mount.root())
-    }
-
-    /// Whether an unmount or `syncfs` may send no request, or a rotation may cut the mount off, so that every change must be committed.
-    fn must_commit_changes(&self) -> bool {
-        let misses_calls = !self.state.unmount_hook.is_active()
-            || self.commit_policy == CommitPolicy::OnDeviceWrite && !self.state.device_commits.is_active();
-        self.commit_policy == CommitPolicy::EveryChange
-            || misses_calls && !self.state.options.read_only
-            || self.state.bind_mounts.has_bind_mount(&self.state.own_mount)
-            || self.state.file_system.is_rotation_pending()
     }
 
     /// `EAGAIN` makes `fuser` ask again later, by when a fatal signal may have followed this one.
@@ -214,8 +195,11 @@ impl Adapter {
         send: fn(ReplyContext<'_>, R, T),
         operation: impl FnOnce(Context) -> F,
     ) {
-        self.state.watchdog.wait_until_started();
-        let is_mutation = matches!(kind, RequestKind::Mutation | RequestKind::Removal | RequestKind::Opening);
+        // The first walk to the alias directory precedes the watchdog, and caches no page.
+        if !self.state.watchdog.has_started() && !self.state.own_mount.is_own_thread(request.pid()) {
+            self.state.watchdog.wait_until_started();
+        }
+        let is_mutation = matches!(kind, RequestKind::Mutation | RequestKind::Removal);
         if (is_mutation || matches!(kind, RequestKind::Ordinary))
             && let Err(errno) = self.check_caller(request.pid())
         {
@@ -245,19 +229,13 @@ impl Adapter {
         let (context, _runtime_guard) =
             (Context { state: state.clone(), caller, request_id }, self.runtime.enter());
         // SQLite commits a transaction by removing its journal under an `fcntl` lock, and by default does not sync that.
-        let must_commit =
-            is_mutation && self.must_commit_changes() || is_removal && context.caller.is_posix_lock_user();
-        let abort_token = must_commit.then(CancellationToken::new);
+        let abort_token = (is_removal && context.caller.is_posix_lock_user()).then(CancellationToken::new);
         let start_operation = || match abort_token.clone() {
-            Some(token) => {
-                let (caller, opens_handle) = (context.caller.clone(), matches!(kind, RequestKind::Opening));
-                Either::Left(Box::pin(run_and_commit(
-                    caller,
-                    token,
-                    opens_handle,
-                    Box::pin(operation(context)),
-                )))
-            }
+            Some(token) => Either::Left(Box::pin(run_and_commit(
+                context.caller.clone(),
+                token,
+                Box::pin(operation(context)),
+            ))),
             None => Either::Right(operation(context)),
         };
         match poll_woken_futures(|| poll_once(start_operation)) {

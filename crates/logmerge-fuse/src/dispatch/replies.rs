@@ -21,7 +21,6 @@ const NEW_INODE_BYTES: u64 = 128;
 /// thread next runs. No request reports that, so any other TTL can outlast the lock under which the reply was true.
 /// See `journal/bugs/names-changing-mount-answers-from-cache.md`.
 const TTL: &Duration = &Duration::ZERO;
-const UNHASHED_DENTRY_TTL: &Duration = &Duration::from_secs(u32::MAX as u64);
 
 pub fn send_empty<T>(_: ReplyContext<'_>, reply: ReplyEmpty, _: T) {
     reply.ok();
@@ -34,13 +33,7 @@ pub fn send_duplicate(_: ReplyContext<'_>, reply: impl ErrorReply, (): ()) {
 }
 
 pub fn send_lookup(_: ReplyContext<'_>, reply: ReplyEntry, lookup: LookupReply) {
-    let entry_ttl = if lookup.is_unhashed { UNHASHED_DENTRY_TTL } else { TTL };
-    reply.entry_with_ttls(
-        TTL,
-        entry_ttl,
-        &to_fuse_attributes(&lookup.contents.attributes),
-        lookup.generation,
-    );
+    reply.entry(TTL, &to_fuse_attributes(&lookup.contents.attributes), lookup.generation);
 }
 
 /// `contents` is `None` if the request has been answered.
@@ -52,12 +45,6 @@ pub fn send_attributes(context: ReplyContext<'_>, reply: ReplyAttr, contents: Op
 pub fn send_created(_: ReplyContext<'_>, reply: ReplyCreate, creation: CreationReply) {
     let (handle, flags) = creation.opened;
     reply.created(TTL, &to_fuse_attributes(&creation.contents.attributes), GENERATION, handle, flags);
-}
-
-/// No path reaches the dentry of an `O_TMPFILE` file, so it need not expire. overlayfs would otherwise look up its name, `/`.
-pub fn send_unnamed_file(_: ReplyContext<'_>, reply: ReplyCreate, creation: CreationReply) {
-    let (attributes, (handle, flags)) = (to_fuse_attributes(&creation.contents.attributes), creation.opened);
-    reply.created_with_ttls(TTL, UNHASHED_DENTRY_TTL, &attributes, GENERATION, handle, flags);
 }
 
 pub fn send_listing(_: ReplyContext<'_>, mut reply: ReplyDirectory, entries: Vec<(DirectoryEntry, u64)>) {

@@ -12,7 +12,7 @@ use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
 use tokio_util::sync::CancellationToken;
 
 use super::RequestKind::{
-    Background, Interruptible, Mutation, Opening, Ordinary, Removal, Uninterruptible, Unrestricted,
+    Background, Interruptible, Mutation, Ordinary, Removal, Uninterruptible, Unrestricted,
 };
 use super::lost_locks::CHECK_LOCK_COMMAND;
 use super::replies::*;
@@ -24,9 +24,7 @@ use crate::linux::convert::{
 };
 use crate::mount_process::{PROCESS_XATTR_NAME, describe_own_process};
 use crate::own_mount::send_alias_directory;
-use crate::own_mount::unmount_hook::HOOK_NODE_ID;
 use crate::session::negotiate::negotiate_features;
-use crate::session::request_commits::CommitPolicy;
 
 impl Adapter {
     /// Called for a request other than a WRITE, whose sender holds the kernel's lock of the inode. Keep the second part while it waits.
@@ -85,7 +83,6 @@ impl Filesystem for Adapter {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // Linux 6.16 has this version.
         self.state.waits_for_writebacks.store(config.kernel_abi() >= Version(7, 44), Ordering::Relaxed);
-        self.commit_policy = CommitPolicy::for_mount(&self.state.options, config.kernel_abi())?;
         let features = negotiate_features(&self.state.options, config)?;
         self.state.files.set_direct_io_mmap(features.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
         Ok(())
@@ -104,9 +101,6 @@ impl Filesystem for Adapter {
     }
 
     fn lookup(&self, request: &Request, parent: INodeNo, name: &OsStr, reply: ReplyEntry) {
-        if self.state.unmount_hook.is_installing() {
-            return self.state.unmount_hook.send_entry(parent, reply);
-        }
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         if self.state.own_mount.is_alias_directory_lookup(request.pid(), parent, &name) {
             return send_alias_directory(reply);
@@ -150,13 +144,7 @@ impl Filesystem for Adapter {
 
     /// With a `handle`, the caller is `lseek` or a cached read, and uses the kernel's size instead of the reply's.
     fn getattr(&self, request: &Request, inode: INodeNo, handle: Option<FileHandle>, reply: ReplyAttr) {
-        if inode == HOOK_NODE_ID {
-            return self.state.unmount_hook.send_file_attributes(reply);
-        }
         let inode = self.to_inode(inode);
-        if self.state.unmount_hook.is_installing() {
-            return self.state.unmount_hook.send_directory_attributes(inode, reply);
-        }
         self.respond(Ordinary, request, reply, send_attributes, |context| async move {
             let Context { caller, request_id, .. } = &context;
             // A writeback sets the times, which must not change after a `stat` unless there is another store.
@@ -280,14 +268,14 @@ impl Filesystem for Adapter {
         new_parent: INodeNo,
         new_name: &OsStr,
         flags: RenameFlags,
-        whiteout_owner: Option<Owner>,
+        _whiteout_owner: Option<Owner>,
         reply: ReplyEmpty,
     ) {
-        let (flags, whiteout_owner) = (flags - RenameFlags::RENAME_WHITEOUT, whiteout_owner.map(to_owner));
         let mode = match flags {
             RenameFlags::RENAME_NOREPLACE => RenameMode::NoReplace,
             RenameFlags::RENAME_EXCHANGE => RenameMode::Exchange,
             _ if flags.is_empty() => RenameMode::Replace,
+            // Without `RENAME_WHITEOUT`, overlayfs refuses an upper layer on this mount.
             _ => return reply.error(Errno::EINVAL),
         };
         let (from, to) =
@@ -295,7 +283,7 @@ impl Filesystem for Adapter {
         self.respond(Removal, request, reply, send_empty, |context| async move {
             let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
             context.write_back_renamed_files(&context.caller, &[&from, &to][..moved_count]).await;
-            context.names.rename_entry(&context.caller, from, to, mode, whiteout_owner).await
+            context.names.rename_entry(&context.caller, from, to, mode).await
         });
     }
 
@@ -317,12 +305,9 @@ impl Filesystem for Adapter {
         _clear_setid: bool,
         reply: ReplyOpen,
     ) {
-        if inode == HOOK_NODE_ID {
-            return self.state.unmount_hook.open_file(reply);
-        }
         let inode = self.to_inode(inode);
         let is_mutation = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
-        let kind = if is_mutation { Opening } else { Ordinary };
+        let kind = if is_mutation { Mutation } else { Ordinary };
         self.respond(kind, request, reply, send_opened, |context| async move {
             if flags.acc_mode() != OpenAccMode::O_RDONLY {
                 context.write_back_own_files(&context.caller).await;
@@ -346,7 +331,7 @@ impl Filesystem for Adapter {
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         let options = to_create_options(mode, umask, owner);
-        self.respond(Opening, request, reply, send_created, |context| async move {
+        self.respond(Mutation, request, reply, send_created, |context| async move {
             context.write_back_own_files(&context.caller).await;
             context.names.create_file(&context.caller, (parent, &name), options, flags, clear_setid).await
         });
@@ -365,7 +350,7 @@ impl Filesystem for Adapter {
         reply: ReplyCreate,
     ) {
         let (parent, options) = (self.to_inode(parent), to_create_options(mode, umask, owner));
-        self.respond(Opening, request, reply, send_unnamed_file, |context| async move {
+        self.respond(Mutation, request, reply, send_created, |context| async move {
             context.names.create_unnamed_file(&context.caller, parent, options, flags).await
         });
     }
@@ -413,9 +398,6 @@ impl Filesystem for Adapter {
         _: Option<LockOwner>,
         reply: ReplyWrite,
     ) {
-        if inode == HOOK_NODE_ID {
-            return reply.written(data.len() as u32);
-        }
         let (length, data) = (data.len() as u32, Bytes::copy_from_slice(data));
         let write = WriteRequest { handle, offset, data, open_flags: flags.0, write_flags };
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
@@ -430,46 +412,25 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn flush(
-        &self,
-        request: &Request,
-        inode: INodeNo,
-        handle: FileHandle,
-        owner: LockOwner,
-        reply: ReplyEmpty,
-    ) {
-        if inode == HOOK_NODE_ID {
-            // No change precedes the start of the watchdog.
-            if !self.state.unmount_hook.record_close() || !self.state.watchdog.has_started() {
-                return reply.ok();
-            }
-            tracing::info!("the unmount hook has ended; each further change waits for its commit");
-            return self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
-                context.commit_for_unmount().await;
-                Ok(())
-            });
-        }
-        let (owner, must_commit) = (logmerge_fs::LockOwner::Posix(owner.0), self.must_commit_changes());
+    fn flush(&self, request: &Request, _: INodeNo, handle: FileHandle, owner: LockOwner, reply: ReplyEmpty) {
+        let owner = logmerge_fs::LockOwner::Posix(owner.0);
         // The locks of a killed process must be released too.
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
             context.discard_stores_under_lost_lock(handle).await?;
-            context.files.flush_file(&context.caller, handle, owner, must_commit).await
+            context.files.flush_file(&context.caller, handle, owner).await
         });
     }
 
     fn release(
         &self,
         request: &Request,
-        inode: INodeNo,
+        _: INodeNo,
         handle: FileHandle,
         _: OpenFlags,
         _: Option<LockOwner>,
         _flush: bool,
         reply: ReplyEmpty,
     ) {
-        if inode == HOOK_NODE_ID {
-            return reply.ok();
-        }
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
             // Older kernels make `close` wait for this reply, and no signal ends that wait.
             let mut close = Box::pin(async move { context.files.close_file(handle).await });
@@ -578,16 +539,13 @@ impl Filesystem for Adapter {
         });
     }
 
-    fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
-        if inode == HOOK_NODE_ID {
-            return reply.error(Errno::EOPNOTSUPP);
-        }
+    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
         let timeout = self.state.file_system.environment().settings.lease / 4;
         if self.state.threads.barrier.block_thread(request.pid(), timeout) {
             return reply.error(Errno::EAGAIN);
         }
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
-            let usage = context.get_usage_and_commit_for_umount().await;
+            let usage = context.get_usage().await;
             context.directories.pause_events_for_unmount(context.thread_id()).await;
             usage
         });
@@ -614,20 +572,14 @@ impl Filesystem for Adapter {
         let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
-            context.names.record_xattr_name(&name);
             match logmerge_fs::AclKind::from_xattr_name(&name) {
-                Some(kind) => {
-                    context.attributes.set_acl(&context.caller, inode, kind, &value, clears_setgid).await
-                }
+                Some(kind) => context.caller.set_acl(inode, kind, &value, clears_setgid).await,
                 None => context.caller.set_xattr(inode, &name, &value, mode).await,
             }
         });
     }
 
     fn getxattr(&self, request: &Request, inode: INodeNo, name: &OsStr, capacity: u32, reply: ReplyXattr) {
-        if inode == HOOK_NODE_ID {
-            return reply.error(Errno::ENODATA);
-        }
         let (inode, name) = (self.to_inode(inode), name.to_owned());
         self.respond(Ordinary, request, reply, send_xattr, |context| async move {
             if name == PROCESS_XATTR_NAME && inode == context.own_mount.root() {

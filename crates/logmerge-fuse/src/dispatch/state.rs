@@ -15,8 +15,6 @@ use crate::linux::process::ProcessIds;
 use crate::names::KernelNames;
 use crate::options::MountOptions;
 use crate::own_mount::OwnMount;
-use crate::own_mount::unmount_hook::UnmountHook;
-use crate::session::bind_mounts::BindMounts;
 use crate::session::commits::MountCommits;
 use crate::session::device_commits::DeviceCommits;
 use crate::threads::RequestThreads;
@@ -34,9 +32,7 @@ pub struct MountState {
     pub directories: Arc<KernelDirectories>,
     pub names: KernelNames,
     pub commits: MountCommits,
-    pub bind_mounts: BindMounts,
     pub device_commits: Arc<DeviceCommits>,
-    pub unmount_hook: UnmountHook,
     pub process_ids: ProcessIds,
     /// Whether the kernel counts a page as written back only once its WRITE has been answered.
     pub waits_for_writebacks: AtomicBool,
@@ -88,9 +84,7 @@ impl MountState {
                 needs_flush,
             ),
             commits: MountCommits::new(file_system.clone(), files.clone()),
-            bind_mounts: BindMounts::new()?,
             device_commits: Arc::default(),
-            unmount_hook: UnmountHook::default(),
             process_ids: ProcessIds::default(),
             waits_for_writebacks: AtomicBool::new(false),
             options,

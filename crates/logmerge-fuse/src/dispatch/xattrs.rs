@@ -20,9 +20,6 @@ impl Context {
             self.attributes.recheck_access(&self.caller, inode, libc::R_OK).await?;
         }
         let result = self.caller.get_xattr(inode, name).await;
-        if result.is_ok() {
-            self.attributes.overlay_copies.record_xattr_use(inode, name);
-        }
         if is_acl {
             self.directories.wait_for_dentry_exchange(inode).await;
             if let Err(error) = &result

@@ -219,21 +219,19 @@ impl OpenFiles {
         Ok(())
     }
 
-    /// Commits the handle's changes if `must_commit`, and releases the `fcntl` locks of `owner`.
+    /// Releases the `fcntl` locks of `owner`.
     /// If that is slow and the caller has been killed, it finishes in the background.
     pub async fn flush_file(
         &self,
         file_system: &FileSystem,
         handle: FileHandle,
         owner: LockOwner,
-        must_commit: bool,
     ) -> Result<()> {
         let (file, writebacks) = (self.get_file(file_system, handle)?, self.writebacks.clone());
         let mut release = Box::pin(async move {
             writebacks.wait_for_deferred_writes(file.inode()).await;
-            let commit_result = if must_commit { file.commit_own_changes().await } else { Ok(()) };
             let close_result = file.close_descriptor(owner).await;
-            close_result.and(commit_result).and(file.check_usable()).and(file.report_writeback_error())
+            close_result.and(file.check_usable()).and(file.report_writeback_error())
         });
         let probe_interval = file_system.environment().settings.lease / 20;
         tokio::select! {

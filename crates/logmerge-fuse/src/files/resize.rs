@@ -8,7 +8,6 @@ use super::senders::Sender;
 use super::size_checks::check_size_limit;
 use crate::file_cache::{ChangeKind, FileChange, delay_abort};
 use crate::linux::encoded_reply::EncodedReply;
-use crate::session::request_commits::commit_request_changes;
 
 /// Attributes that the kernel applies whenever the caller next runs, even over a later size. Must be dropped after the reply has
 /// been written.
@@ -29,7 +28,6 @@ impl OpenFiles {
         let phase = self.watchdog.get_phase();
         // It may wait for other nodes, so no release may wait for it.
         let attributes = operation.await?;
-        commit_request_changes(file_system).await?;
         self.prepare_assignment(file_system, attributes, ChangeKind::Assignment, phase).await
     }
 
@@ -113,7 +111,6 @@ impl OpenFiles {
         let file = file.or_else(|| self.take_truncating_file(file_system, inode).filter(|_| size_bytes == 0));
         let attributes = change.apply_operation(set_attributes(file_system, inode, file, changes)).await?;
         delay_abort(change.drop_truncated_page(attributes.size_bytes)).await;
-        commit_request_changes(file_system).await?;
         if change.try_finish_assignment(attributes.size_bytes) {
             return Ok(Assignment { attributes, change, phase });
         }
@@ -155,7 +152,6 @@ impl OpenFiles {
             // This sets the ctime and clears the set-id bits.
             change.apply_operation(file.extend_to(0)).await?;
         }
-        commit_request_changes(file_system).await?;
         change.finish_allocation(min_bytes);
         Ok(change)
     }

@@ -15,7 +15,6 @@ use super::OpenFiles;
 use super::senders::{Sender, WriteOrigin};
 use super::writebacks::Writeback;
 use crate::file_cache::{ChangeKind, FileChange, is_unbounded_offset, may_be_split_write};
-use crate::session::request_commits::commit_request_changes;
 
 pub struct WriteRequest {
     pub handle: FileHandle,
@@ -124,7 +123,6 @@ impl OpenFiles {
         if is_synchronous {
             self.report_process_loss(file_system, Box::pin(file.sync()).await)?;
         }
-        commit_request_changes(file_system).await?;
         drop(commit);
         change.finish_write(bytes, true_offset, request.has_flag(libc::O_APPEND)).await;
         Ok(change)

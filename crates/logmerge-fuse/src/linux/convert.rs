@@ -94,7 +94,6 @@ pub fn to_attribute_changes(changes: SetAttr, clear_setid: bool) -> AttributeCha
         atime: changes.atime.map(to_time_change),
         mtime: changes.mtime.map(to_time_change),
         clear_setid,
-        keep_capabilities: false,
     }
 }
 

@@ -7,7 +7,6 @@ use logmerge_fs::{Attributes, CreateOptions, FileSystem, FileType, InodeNumber, 
 
 use super::KernelNames;
 use super::pending_creations::CreationGuard;
-use super::resolved_names::ResolvedName;
 use crate::attributes::AttributeReply;
 
 impl KernelNames {
@@ -19,8 +18,6 @@ impl KernelNames {
     ) -> Result<Attributes> {
         let _guard = self.pending_creations.start_creation(caller.caller().id);
         let attributes @ Attributes { inode, .. } = caller.mkdir(parent, name, options).await?;
-        // overlayfs renames a new directory without a lookup.
-        self.resolved_names.record_cached_name((parent, name), ResolvedName::Directory(inode));
         self.directories.locations.record_lookup(
             caller.caller().id,
             inode,

@@ -16,7 +16,7 @@ pub enum UnrepeatedCall {
     AddWatch,
 }
 
-/// Returns the thread's call if `error` would end it. Only root can tell.
+/// Returns the thread's call if `error` would end it.
 pub async fn find_unrepeated_call(thread_id: u32, error: &Error) -> Option<UnrepeatedCall> {
     error.deleted_inode()?;
     let stack = KernelFunctions::wait_for_request_stack(thread_id).await?;

@@ -7,13 +7,11 @@ use logmerge_fs::{CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUs
 use logmerge_runtime::HashSet;
 
 use super::KernelNames;
-use super::removed_links::{RemovedLink, is_whiteout};
 use crate::attributes::AttributeReply;
 use crate::directories::lookup_barrier::LookupGuard;
 use crate::directories::move_retries::wait_until;
 use crate::directories::moved_directories::{CachedDirectory, Revalidation};
 use crate::file_cache::AttributeUse;
-use crate::linux::convert::GENERATION;
 use crate::linux::process::{KernelFunctions, is_creating_name};
 use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
 
@@ -21,8 +19,6 @@ use crate::own_mount::{ALIAS_DIRECTORY, build_placeholder_attributes};
 pub struct LookupReply {
     pub contents: AttributeReply,
     pub generation: Generation,
-    /// The LOOKUP revalidates a dentry that no path reaches.
-    pub is_unhashed: bool,
     _guard: Option<LookupGuard>,
 }
 
@@ -34,35 +30,14 @@ impl KernelNames {
         name: &OsStr,
     ) -> Result<LookupReply> {
         let (contents, guard) = match self.own_mount.is_own_thread(caller.caller().id) {
-            true if let Some(update) = self.ttl_updates.find_update(caller.caller().id, parent, name) => {
-                let (contents, is_unhashed) = Box::pin(self.answer_ttl_update(caller, update)).await?;
-                return Ok(LookupReply { contents, generation: GENERATION, is_unhashed, _guard: None });
-            }
             true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
             false if name == "." => (Box::pin(self.lookup_file_handle(caller, parent)).await?, None),
-            false if name == "/" => {
-                let (contents, is_unhashed) = Box::pin(self.lookup_anonymous_dentry(caller, parent)).await?;
-                return Ok(LookupReply { contents, generation: GENERATION, is_unhashed, _guard: None });
-            }
-            false => {
-                let result = self.lookup_current_entry(caller, parent, name).await;
-                if let Ok((reply, _)) = &result {
-                    self.record_link_name((parent, name), Some(reply.attributes.inode));
-                }
-                // overlayfs revalidates no whiteout.
-                let is_absent = result.as_ref().ok().is_none_or(|(reply, _)| is_whiteout(&reply.attributes));
-                if is_absent
-                    && let Some(RemovedLink { inode, is_unhashed }) =
-                        self.removed_links.get_link(parent, name)
-                    && let Some(contents) = Box::pin(self.confirm_removed_link(caller, inode)).await
-                {
-                    return Ok(LookupReply { contents, generation: GENERATION, is_unhashed, _guard: None });
-                }
-                result.map_err(|error| self.convert_restart_error(caller.caller().id, error))?
-            }
+            false if name == "/" => (Box::pin(self.revalidate_file_handle(caller, parent)).await?, None),
+            false => (self.lookup_current_entry(caller, parent, name).await)
+                .map_err(|error| self.convert_restart_error(caller.caller().id, error))?,
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
-        Ok(LookupReply { contents, generation, is_unhashed: false, _guard: guard })
+        Ok(LookupReply { contents, generation, _guard: guard })
     }
 
     /// For `open_by_handle_at`, if the kernel has evicted `inode`. It reports `ENOENT` as `ESTALE`. A directory is first looked up
@@ -74,12 +49,26 @@ impl KernelNames {
             return self.lookup_directory_handle(caller, inode).await;
         }
         // overlayfs would keep the disconnected dentry as the origin of a copy, and from Linux 6.16 its revalidation fails without a
-        // request. It accepts a stale origin, but then takes the links of a file for separate files. Only root can read the stack.
+        // request. It accepts a stale origin, but then takes the links of a file for separate files.
         if attributes.link_count == 1 {
             let stack = KernelFunctions::read_lookup_stack(caller.caller().id).await;
-            if stack.map_or(self.attributes.has_upper_layer(), |stack| stack.contains_any(&[" ovl_lookup"])) {
+            if stack.is_some_and(|stack| stack.contains_any(&[" ovl_lookup"])) {
                 return Err(Error::from_errno(libc::ENOENT));
             }
+        }
+        self.retained_inodes.retain_if_fifo(caller, &attributes).await;
+        self.attributes.read_attributes(caller, inode, AttributeUse::Lookup).await
+    }
+
+    /// Before Linux 6.16, overlayfs revalidates the dentry of a lower file's handle, which is its own parent and has the name `/`.
+    async fn revalidate_file_handle(
+        &self,
+        caller: &FileSystem,
+        inode: InodeNumber,
+    ) -> Result<AttributeReply> {
+        let (attributes, _) = caller.get_attributes_for_walk(inode, false).await?;
+        if attributes.file_type == FileType::Directory {
+            return Err(Error::from_errno(libc::ENOENT));
         }
         self.retained_inodes.retain_if_fifo(caller, &attributes).await;
         self.attributes.read_attributes(caller, inode, AttributeUse::Lookup).await

@@ -1,6 +1,5 @@
 //! The requests that look up, list, create, open or remove names.
 
-mod anonymous_dentries;
 mod creation;
 mod deleted_targets;
 mod listings;
@@ -9,27 +8,22 @@ mod moved_names;
 mod name_changes;
 mod opens;
 mod pending_creations;
-mod removed_links;
 mod resolved_names;
 mod retained_inodes;
 mod thread_replies;
-mod unhashed_dentries;
 
 use std::sync::Arc;
 
 use logmerge_fs::{CheckedItem, FileSystem, InodeNumber, Result};
 
-use self::anonymous_dentries::UnnamedFiles;
 pub use self::deleted_targets::find_unrepeated_call;
 use self::listings::ListingPolicy;
 pub use self::lookups::LookupReply;
 pub use self::opens::CreationReply;
 use self::pending_creations::PendingCreations;
-use self::removed_links::RemovedLinks;
 use self::resolved_names::ResolvedNames;
 use self::retained_inodes::RetainedInodes;
 use self::thread_replies::ThreadReplies;
-use self::unhashed_dentries::TtlUpdates;
 use crate::attributes::{AttributeReply, KernelAttributes};
 use crate::directories::KernelDirectories;
 use crate::files::OpenFiles;
@@ -44,11 +38,8 @@ pub struct KernelNames {
     /// FLUSH is the only notice that a `close` must release the process's `fcntl` locks.
     needs_flush: bool,
     listing_policy: ListingPolicy,
-    removed_links: RemovedLinks,
     resolved_names: ResolvedNames,
     retained_inodes: RetainedInodes,
-    ttl_updates: TtlUpdates,
-    unnamed_files: UnnamedFiles,
     pub pending_creations: PendingCreations,
     pub thread_replies: ThreadReplies,
 }
@@ -70,11 +61,8 @@ impl KernelNames {
             own_mount,
             needs_flush,
             listing_policy,
-            removed_links: RemovedLinks::default(),
             resolved_names,
             retained_inodes,
-            ttl_updates: TtlUpdates::default(),
-            unnamed_files: UnnamedFiles::default(),
             pending_creations,
             thread_replies,
         }
@@ -89,7 +77,6 @@ impl KernelNames {
     ) -> Result<AttributeReply> {
         self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await?;
         self.directories.wait_for_moved_children(caller.caller().id, inode).await;
-        self.wait_for_ttl_updates(caller).await;
         let found_type = self.thread_replies.record_getattr(caller.caller().id, inode);
         let result = self.attributes.get_attributes(caller, inode).await.or_else(|error| {
             self.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)
@@ -115,7 +102,6 @@ impl KernelNames {
             return self.own_mount.cache_alias_directory();
         }
         self.pending_creations.finish_creation(inode);
-        self.attributes.overlay_copies.forget_inode(inode);
         self.retained_inodes.forget_inode(inode, lookup_count);
         self.directories.locations.forget_inode(inode, lookup_count);
     }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use fuser::RequestId;
 use logmerge_fs::{
-    Attributes, Error, ErrorKind, FileSystem, FileType, InodeNumber, InodePin, Owner, RenameMode,
-    RenameOutcome, RenameRequest, Result,
+    Attributes, Error, ErrorKind, FileSystem, FileType, InodeNumber, RenameMode, RenameOutcome,
+    RenameRequest, Result,
 };
 
 use super::KernelNames;
@@ -42,16 +42,13 @@ impl KernelNames {
         let _move_lock = self.directories.finish_move_retry(caller.caller().id);
         let remove = caller.remove_entry(parent, name, is_directory, resolved.get_directory());
         let fence_count = caller.fence_count();
-        let copy_pin = self.pin_overlay_file(caller, resolved).await;
         let unlinked = self
             .run_removal(caller, pin!(remove), ([None; 2], resolved.get_directory()), may_restart)
             .await?;
-        self.retained_inodes.retain_removed_file(copy_pin, &unlinked.attributes);
         self.retained_inodes
             .retain_if_directory(caller, unlinked, resolved.get_directory(), fence_count)
             .await;
         self.directories.yield_to_dentry_moves(caller.caller().id, [parent; 2]);
-        self.retain_removed_link(caller, (parent, name), resolved, unlinked.attributes).await;
         Ok(self.prepare_removal_reply(caller, resolved, Some(unlinked.attributes)).await)
     }
 
@@ -61,7 +58,6 @@ impl KernelNames {
         from: (InodeNumber, OsString),
         to: (InodeNumber, OsString),
         mode: RenameMode,
-        whiteout_owner: Option<Owner>,
     ) -> Result<Option<RemovalGuard>> {
         if self.own_mount.is_own_thread(caller.caller().id) {
             let exchange =
@@ -89,7 +85,6 @@ impl KernelNames {
             source: (*parent, name),
             target: (*new_parent, new_name),
             mode,
-            whiteout_owner,
             expected_directory: removed.get_directory(),
             probable_directories: directories,
             target_ancestors: match source.get_directory() {
@@ -115,53 +110,23 @@ impl KernelNames {
             }
         };
         let fence_count = caller.fence_count();
-        let copy_pin = self.pin_overlay_file(caller, removed).await;
         let mut abort_guard = AbortedRenameGuard { kernel: &self.directories, directories };
         let result =
             self.run_removal(caller, pin!(rename), (directories, removed.get_directory()), may_restart).await;
         abort_guard.directories = [None; 2];
         let replaced = result?;
         self.directories.yield_to_dentry_moves(caller.caller().id, [*parent, *new_parent]);
-        self.record_link_name((*new_parent, new_name), None);
-        if mode == RenameMode::Exchange {
-            self.record_link_name((*parent, name), None);
-        }
-        for (moved, name) in [(source, new_name), (exchanged, name)] {
-            if let ResolvedName::File(inode) = moved {
-                self.unnamed_files.record_name(inode, name);
-            }
-        }
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
         self.directories
             .locations
             .record_rename([(source.get_directory(), to.clone()), (exchanged.get_directory(), from)]);
         if let Some(unlinked) = replaced {
-            self.retain_removed_link(caller, (to.0, &to.1), removed, unlinked.attributes).await;
-            self.retained_inodes.retain_removed_file(copy_pin, &unlinked.attributes);
             self.retained_inodes
                 .retain_if_directory(caller, unlinked, removed.get_directory(), fence_count)
                 .await;
         }
         Ok(self.prepare_removal_reply(caller, removed, replaced.map(|unlinked| unlinked.attributes)).await)
-    }
-
-    /// Before overlayfs accepts an upper layer, it sets one of its xattrs there.
-    pub fn record_xattr_name(&self, name: &OsStr) {
-        if [&b"trusted.overlay."[..], b"user.overlay."]
-            .iter()
-            .any(|prefix| name.as_encoded_bytes().starts_with(prefix))
-        {
-            self.attributes.record_upper_layer();
-        }
-    }
-
-    /// Called before the removal of a name under which the kernel has `resolved`.
-    async fn pin_overlay_file(&self, caller: &FileSystem, resolved: ResolvedName) -> Option<InodePin> {
-        let ResolvedName::File(inode) = resolved else { return None };
-        (self.attributes.has_upper_layer() && self.attributes.overlay_copies.may_contain(inode))
-            .then_some(())?;
-        Box::pin(caller.pin_inode(inode)).await.ok()
     }
 
     pub async fn link_inode(
@@ -173,8 +138,6 @@ impl KernelNames {
     ) -> Result<AssignmentReply> {
         let link = async {
             let attributes = caller.link(inode, parent, name).await?;
-            self.record_link_name((parent, name), Some(inode));
-            self.unnamed_files.record_name(inode, name);
             self.retained_inodes.retain_if_fifo(caller, &attributes).await;
             Ok(attributes)
         };

@@ -93,9 +93,6 @@ impl KernelNames {
         let _guard = self.start_file_creation(caller, parent);
         let created = caller.create_unnamed(parent, options).await?;
         let reply = self.files.open_created_file(caller, created, flags).await?;
-        if self.attributes.has_upper_layer() {
-            self.unnamed_files.record_creation(reply.0.inode, parent);
-        }
         Ok(self.finish_creation(caller, reply).await)
     }
 

@@ -46,7 +46,6 @@ impl PendingCreations {
     }
 
     pub fn record_new_inode(&self, thread_id: u32, inode: InodeNumber) {
-        // No reply has the whiteout that a rename creates.
         if let Some(last_inode) = self.by_thread.lock_shard(thread_id).get_mut(&thread_id) {
             self.cancel_creation(thread_id, last_inode.replace(inode));
             self.by_inode.lock_shard(inode).insert(inode, Creation { thread_id, is_answered: false });

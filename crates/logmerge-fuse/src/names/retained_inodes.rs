@@ -3,8 +3,6 @@
 //! - A FIFO is pinned from its lookup until the kernel forgets it.
 //! - A directory that this mount removes may be a working directory. If the removal deletes it, its attributes are final
 //!   and are kept here. Otherwise they can still change, so it is pinned.
-//! - overlayfs opens a file that it has copied up only at an earlier descriptor's next use. If this mount removes the copy, it
-//!   is pinned until the kernel forgets it.
 
 use std::sync::Arc;
 
@@ -42,7 +40,6 @@ enum RemovedDirectory {
 struct Tables {
     fifos: HashMap<InodeNumber, Fifo>,
     directories: HashMap<InodeNumber, RemovedDirectory>,
-    removed_files: HashMap<InodeNumber, InodePin>,
 }
 
 #[derive(Default)]
@@ -60,8 +57,7 @@ impl RetainedInodes {
     }
 
     pub fn forget_inode(&self, inode: InodeNumber, forgotten_count: u64) {
-        let Tables { fifos, directories, removed_files } = &mut *self.0.lock();
-        removed_files.remove(&inode);
+        let Tables { fifos, directories } = &mut *self.0.lock();
         directories.remove(&inode);
         match fifos.get_mut(&inode) {
             Some(fifo) if fifo.lookup_count > forgotten_count => fifo.lookup_count -= forgotten_count,
@@ -118,16 +114,6 @@ impl RetainedInodes {
             && let Ok(pin) = Box::pin(file_system.pin_inode(attributes.inode)).await
         {
             self.add_fifo_reference(pin);
-        }
-    }
-
-    /// Called after a removal. `pin` precedes it, and has the file that the kernel had under the name.
-    pub fn retain_removed_file(&self, pin: Option<InodePin>, removed: &Attributes) {
-        if let Some(pin) = pin.filter(|pin| pin.inode() == removed.inode && removed.link_count == 0) {
-            let files = &mut self.0.lock().removed_files;
-            if files.len() < MAX_INODE_COUNT {
-                files.insert(removed.inode, pin);
-            }
         }
     }
 

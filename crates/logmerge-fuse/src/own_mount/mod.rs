@@ -1,4 +1,4 @@
-//! Opens an inode of this process's own mount without privileges, while a request for that inode is unanswered.
+//! Opens an inode of this process's own mount, while a request for that inode is unanswered.
 //!
 //! The sender of that request may hold a directory's kernel lock, so the walk may only revalidate existing dentries,
 //! which takes no lock.
@@ -11,7 +11,6 @@
 
 pub mod mount_paths;
 mod page_eviction;
-pub mod unmount_hook;
 
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
@@ -27,7 +26,6 @@ use logmerge_runtime::HashMap;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use tokio::runtime::Handle;
-use tokio::sync::OwnedRwLockReadGuard;
 
 use crate::linux::blocking::spawn_unqueued;
 use crate::linux::convert::{GENERATION, from_node_id, to_fuse_attributes};
@@ -116,8 +114,8 @@ pub fn build_placeholder_attributes(inode: InodeNumber, file_type: FileType, per
         inode,
         file_type,
         permissions,
-        uid: rustix::process::geteuid().as_raw(),
-        gid: rustix::process::getegid().as_raw(),
+        uid: 0,
+        gid: 0,
         link_count: 1,
         size_bytes: 0,
         allocated_bytes: 0,
@@ -230,22 +228,20 @@ impl OwnMount {
         self.runtime.spawn(self.clone().run_own_thread(find_path)).await?
     }
 
-    /// Makes [`Self::wait_for_alias_walks`] wait until the result is dropped.
-    pub fn announce_alias_walk(&self) -> Option<OwnedRwLockReadGuard<()>> {
-        self.alias_walk_lock.clone().try_read_owned().ok()
-    }
-
     /// Creating the alias directory's dentry needs the root's kernel lock. So call this when the kernel has evicted it.
     pub fn cache_alias_directory(self: &Arc<Self>) {
-        self.start_alias_walk(self.announce_alias_walk());
-    }
-
-    /// The same, for mounting. `guard` is from [`Self::announce_alias_walk`].
-    pub fn start_alias_walk(self: &Arc<Self>, guard: Option<OwnedRwLockReadGuard<()>>) {
+        let guard = self.alias_walk_lock.clone().try_read_owned().ok();
         let walk = self.clone().run_own_thread(|state, _| {
             Ok(state.list_start_paths(0).any(|start| state.open_alias_directory(&start).is_some()))
         });
         self.runtime.spawn(async move { drop((walk.await, guard)) });
+    }
+
+    /// The same, for a mount that only `root_path` reaches yet. Returns when the walk has finished, or after a lease.
+    pub async fn cache_alias_directory_at(self: &Arc<Self>, root_path: PathBuf) {
+        let walk = (self.clone())
+            .run_own_thread(|state, _| Ok(state.open_alias_directory(&(root_path, state.root)).is_some()));
+        let _ = tokio::time::timeout(self.lease, walk).await;
     }
 
     /// Returns when the earlier calls of [`Self::cache_alias_directory`] have finished, or after a lease.
@@ -253,8 +249,8 @@ impl OwnMount {
         let _ = tokio::time::timeout(self.lease, self.alias_walk_lock.write()).await;
     }
 
-    /// Reconfigures the file system with no change, which makes the kernel drop every dentry without a reference. Needs
-    /// `CAP_SYS_ADMIN`. The kernel also sends a SYNCFS.
+    /// Reconfigures the file system with no change, which makes the kernel drop every dentry without a reference.
+    /// The kernel also sends a SYNCFS.
     pub async fn drop_unused_dentries(self: &Arc<Self>) -> io::Result<()> {
         let root_path = self.find_root_path().await?;
         let reconfigure = move |state: &Self, _| {

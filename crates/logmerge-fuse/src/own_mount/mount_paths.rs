@@ -10,11 +10,9 @@ use std::io;
 use std::os::fd::AsFd;
 use std::os::unix::ffi::OsStringExt;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 
 use logmerge_fs::InodeNumber;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
-use rustix::mount::UnmountFlags;
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::{OwnMount, call_without_descriptors};
@@ -66,7 +64,7 @@ fn read_mount_table(process_path: &Path) -> Vec<MountEntry> {
 }
 
 /// Reads the mount table of a process from the root of its namespace, since its own table omits the mounts outside its `chroot`.
-/// Needs `CAP_SYS_ADMIN`, and changes the calling thread's namespace and working directory.
+/// Changes the calling thread's namespace and working directory.
 fn read_complete_table(proc_directory: &File, process_name: &Path) -> io::Result<Vec<MountEntry>> {
     unshare_working_directory()?;
     let namespace =
@@ -109,21 +107,6 @@ pub fn get_mount_id(path: &Path) -> Option<u64> {
     Some(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID).ok()?.stx_mnt_id)
 }
 
-/// Unmounts a FUSE file system, with or without privileges. Without `UnmountFlags::DETACH`, fails if it is in use.
-pub fn unmount_path(mount_point: &Path, flags: UnmountFlags) -> io::Result<()> {
-    match rustix::mount::unmount(mount_point, flags) {
-        Err(rustix::io::Errno::PERM) => {}
-        result => return Ok(result?),
-    }
-    let option = if flags.contains(UnmountFlags::DETACH) { "-uz" } else { "-u" };
-    let output = (Command::new("fusermount3").arg(option).arg(mount_point).output())
-        .map_err(|error| io::Error::new(error.kind(), format!("run fusermount3 failed: {error}")))?;
-    match output.status.success() {
-        true => Ok(()),
-        false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim())),
-    }
-}
-
 impl OwnMount {
     /// Paths of this mount's inodes, cheapest first. `caller_id` is a thread that is using the mount, or 0.
     pub fn list_start_paths(&self, caller_id: u32) -> impl Iterator<Item = (PathBuf, InodeNumber)> {
@@ -138,13 +121,13 @@ impl OwnMount {
             .filter_map(|path| self.identify_own_inode(CWD, &path).map(|inode| (path, inode)))
     }
 
-    /// The inodes that have a descriptor in a process that this one may inspect.
+    /// The inodes that have a descriptor in some process.
     pub fn list_descriptor_inodes(&self) -> logmerge_runtime::HashSet<InodeNumber> {
         let paths = list_processes().flat_map(|process_path| list_paths(&process_path.join("fd")));
         paths.filter_map(|path| self.identify_own_inode(CWD, path)).collect()
     }
 
-    /// The mount points within this file system, relative to its root, in the mount namespaces of the processes that this one may inspect.
+    /// The mount points within this file system, relative to its root, in the mount namespaces of all processes.
     pub fn list_submount_paths(&self) -> Vec<PathBuf> {
         let mut paths = Vec::new();
         for entries in read_namespace_tables() {
@@ -159,16 +142,11 @@ impl OwnMount {
         paths
     }
 
-    /// Returns a link to a file that is mapped by some process. Needs `CAP_SYS_ADMIN`.
+    /// Returns a link to a file that is mapped by some process.
     pub fn find_mapping_path(&self, inode: InodeNumber) -> Option<PathBuf> {
         list_processes()
             .flat_map(|process_path| list_paths(&process_path.join("map_files")))
             .find(|path| self.identify_own_inode(CWD, path) == Some(inode))
-    }
-
-    /// Counts this mount and its bind mounts in this process's mount namespace.
-    pub fn count_mounts(&self) -> usize {
-        self.device.get().map_or(0, |device| list_mount_points(*device).len())
     }
 
     /// Returns the current path of the mount `mount_id`, unless it is covered or detached.

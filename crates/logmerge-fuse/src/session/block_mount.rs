@@ -10,9 +10,9 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
 use linux_raw_sys::loop_device::{LO_FLAGS_AUTOCLEAR, LOOP_CONFIGURE, LOOP_CTL_GET_FREE, loop_config};
-use rustix::fs::{AtFlags, CWD, FileType, MemfdFlags, Mode, OFlags};
+use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags};
-use rustix::thread::{CapabilitySet, UnshareFlags};
+use rustix::thread::UnshareFlags;
 
 use crate::linux::detached_mount::create_detached_mount;
 
@@ -21,33 +21,17 @@ pub const FILE_SYSTEM_NAME: &str = "logmerge";
 /// Each attempt can lose a free device to another process.
 const MAX_ATTACH_ATTEMPTS: usize = 1024;
 
-/// Whether this process is root, with `CAP_SYS_ADMIN`, in the initial user namespace.
-pub fn may_mount_block_devices() -> io::Result<bool> {
-    let has_all_uids = std::fs::read_to_string("/proc/self/uid_map")
-        .map_or(true, |map| map.split_whitespace().eq(["0", "0", "4294967295"]));
-    Ok(has_all_uids
-        && rustix::process::geteuid().is_root()
-        && rustix::thread::capabilities(None)?.effective.contains(CapabilitySet::SYS_ADMIN))
-}
-
 /// Creates a mount for all users. Returns the FUSE device, and the mount for [`attach_mount`].
 ///
 /// Closing the latter would wait for the reply to DESTROY, so until a session is running only the exit of the process may close it.
-/// `attach_device` returns whether it has created the node of a device in that directory. Otherwise the mount gets an empty device.
-pub fn mount_on_loop_device(
+/// `attach_device` creates the node of a loop device in that directory. Its result is kept until the device is mounted.
+pub fn mount_on_loop_device<T>(
     is_read_only: bool,
-    attach_device: impl FnOnce(&OwnedFd) -> bool,
+    attach_device: impl FnOnce(&OwnedFd) -> io::Result<T>,
 ) -> io::Result<(OwnedFd, ManuallyDrop<OwnedFd>)> {
     let node_directory = create_detached_mount("tmpfs")?;
-    let attach_empty_device = || {
-        attach_loop_device(&node_directory, &rustix::fs::memfd_create(FILE_SYSTEM_NAME, MemfdFlags::CLOEXEC)?)
-    };
-    let _loop_device = (!attach_device(&node_directory)).then(attach_empty_device).transpose().map_err(|error| {
-        let message = format!(
-            "attach loop device failed: {error} (a mount by root needs /dev/loop-control, or --no-loop-device)"
-        );
-        io::Error::new(error.kind(), message)
-    })?;
+    let _loop_device = attach_device(&node_directory)
+        .map_err(|error| io::Error::new(error.kind(), format!("attach loop device failed: {error}")))?;
     let fuse_device = File::options().read(true).write(true).open("/dev/fuse")?;
     let context = rustix::mount::fsopen("fuseblk", FsOpenFlags::FSOPEN_CLOEXEC)?;
     for (key, value) in [
@@ -86,7 +70,7 @@ pub fn attach_mount(detached_mount: OwnedFd, mount_point: &Path) -> io::Result<(
 }
 
 /// Returns an open loop device, whose node is `FILE_SYSTEM_NAME` in `node_directory`.
-pub(super) fn attach_loop_device(node_directory: &OwnedFd, backing_file: &OwnedFd) -> io::Result<OwnedFd> {
+pub fn attach_loop_device(node_directory: &OwnedFd, backing_file: &OwnedFd) -> io::Result<OwnedFd> {
     let control_device = File::open("/dev/loop-control")?;
     // SAFETY: zeros are a valid `loop_config`.
     let mut config: loop_config = unsafe { std::mem::zeroed() };

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use logmerge_fs::{FileSystem, InodeNumber};
 use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
 
+use crate::file_cache::delay_abort;
 use crate::files::OpenFiles;
 use crate::linux::process::SystemCall;
 
@@ -17,6 +19,18 @@ const MAX_LOGGED_INODE_COUNT: usize = 20;
 fn describe_inodes(inodes: &BTreeSet<InodeNumber>) -> Option<String> {
     let first_inodes = Vec::from_iter(inodes.iter().take(MAX_LOGGED_INODE_COUNT).map(|inode| inode.0));
     (!inodes.is_empty()).then(|| format!("inode_count={}, first_inodes={first_inodes:?}", inodes.len()))
+}
+
+/// Runs `request` and commits. A fatal signal cancels `abort_token`, which ends the wait without an error: the kernel must apply
+/// the change to its caches, and no program sees the result.
+pub async fn run_and_commit<T>(
+    caller: FileSystem,
+    abort_token: CancellationToken,
+    request: impl Future<Output = logmerge_fs::Result<T>>,
+) -> logmerge_fs::Result<T> {
+    let output = request.await?;
+    delay_abort(abort_token.run_until_cancelled(caller.commit())).await.transpose()?;
+    Ok(output)
 }
 
 pub struct MountCommits {

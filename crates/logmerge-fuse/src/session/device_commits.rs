@@ -8,8 +8,6 @@ use std::fs::File;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, OnceLock, mpsc};
 
 use parking_lot::Mutex;
@@ -40,7 +38,8 @@ impl PageWriter {
 #[derive(Default)]
 pub struct DeviceCommits {
     writer: Mutex<Option<PageWriter>>,
-    is_active: AtomicBool,
+    /// Cancelled when `syncfs` no longer waits for a commit. The mount then ends.
+    pub failure: CancellationToken,
     /// The device number of the backing file.
     pub backing_device: OnceLock<(u32, u32)>,
     /// Ends the waits for commits, since the end of a mount syncs its device even after `umount -f`.
@@ -99,24 +98,16 @@ impl DeviceCommits {
 
     /// Has no effect without [`Self::attach_device`].
     pub fn start(&self) {
-        self.is_active.store(true, SeqCst);
         self.dirty_page(0);
     }
 
-    /// Whether `syncfs` waits for a commit.
-    pub fn is_active(&self) -> bool {
-        self.is_active.load(SeqCst)
-    }
-
     fn dirty_page(&self, offset: u64) {
-        let is_dirty = self.writer.lock().as_ref().is_some_and(|writer| {
-            let _ = writer.offsets.send(offset);
-            let result = writer.receive_result();
-            result
-                .inspect_err(|error| tracing::warn!(%error, offset, "write to the loop device failed"))
-                .is_ok()
-        });
-        self.is_active.fetch_and(is_dirty, SeqCst);
+        let Some(writer) = &*self.writer.lock() else { return };
+        let _ = writer.offsets.send(offset);
+        if let Err(error) = writer.receive_result() {
+            tracing::warn!(%error, offset, "write to the loop device failed");
+            self.failure.cancel();
+        }
     }
 
     /// Blocks until no page is dirty. The kernel would otherwise log an I/O error once the backing file's connection has ended.
@@ -136,6 +127,6 @@ impl WriteHandler for (Arc<DeviceCommits>, CommitFunction) {
     }
 
     fn handle_disconnect(&self) {
-        self.0.is_active.store(false, SeqCst);
+        self.0.failure.cancel();
     }
 }

@@ -17,7 +17,6 @@ use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::linux::notifications::{POLL_INTERVAL, UNBOUNDED_BYTES, is_connected, raise_size};
 use crate::linux::process::is_suspended;
-use crate::own_mount::unmount_hook::{HOOK_PROCESS_NAME, run_hook_process};
 
 // SAFETY: no thread that uses the standard output closes it.
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
@@ -58,9 +57,6 @@ pub fn run_watchdog() -> io::Result<()> {
     if std::env::args_os().next().is_some_and(|name| name == ABORT_PROCESS_NAME) {
         return run_abort_process();
     }
-    if std::env::args_os().next().is_some_and(|name| name == HOOK_PROCESS_NAME) {
-        return run_hook_process();
-    }
     rustix::thread::set_name(c"mount-watchdog")?;
     crate::linux::core_dumps::disable_core_dumps();
     raise_priority();
@@ -90,7 +86,7 @@ pub fn run_watchdog() -> io::Result<()> {
     Ok(())
 }
 
-/// The watchdog has a quarter of a lease, however busy the host is. This has no effect without `CAP_SYS_NICE`.
+/// The watchdog has a quarter of a lease, however busy the host is.
 fn raise_priority() {
     const NICE_VALUE: i32 = -20;
     let _ = rustix::process::setpriority_process(None, NICE_VALUE);

@@ -55,7 +55,6 @@ impl Mount {
                 source: (self.parent, name),
                 target: (self.parent, new_name),
                 mode: RenameMode::Replace,
-                whiteout_owner: None,
                 expected_directory: None,
                 probable_directories: [None; 2],
                 target_ancestors: Vec::new(),

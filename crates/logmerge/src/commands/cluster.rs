@@ -11,7 +11,6 @@ use logmerge_runtime::{ByteSize, ClusterConfig, StoreConfig};
 
 use super::format::{ClusterSpec, DEFAULT_STORE_CAPACITY, create_cluster, format_server, write_config_file};
 use crate::local_cluster::{CONFIG_FILE_NAME, LocalCluster, NodeRole};
-use crate::mount_table::check_fuse_access;
 use crate::options::SettingOverrides;
 use crate::process::print_line;
 
@@ -24,6 +23,7 @@ const DEFAULT_MOUNT_COUNT: u32 = 2;
 
 const EXAMPLES: &str =
     "DIR holds cluster.toml, credentials/, the mounts mnt/0 and up, and ROLE-INDEX/{pid,log,data/}.
+Mounts need root, and are open to every user.
 
 Examples:
   logmerge cluster up /var/tmp/demo --mounts 8 --store-capacity 4GiB --set lease=5s
@@ -96,13 +96,16 @@ async fn start_cluster(mut arguments: UpArguments) -> anyhow::Result<()> {
         // Invalid options must not leave a directory.
         arguments.create_config_text()?;
         if arguments.mount_count != Some(0) {
-            check_fuse_access()?;
+            logmerge_fuse::check_mount_requirements()?;
         }
         std::fs::create_dir_all(&arguments.directory).with_context(|| {
             format!("create cluster directory failed (path={})", arguments.directory.display())
         })?;
     }
     let cluster = LocalCluster::open(&arguments.directory)?;
+    if arguments.mount_count.unwrap_or(0) > 0 || !cluster.list_nodes(NodeRole::Mount)?.is_empty() {
+        logmerge_fuse::check_mount_requirements()?;
+    }
     let config_path = cluster.get_config_path();
     if config_path.try_exists()? {
         update_config(&cluster, &arguments)?;

@@ -11,14 +11,14 @@ use logmerge_fuse::MountOptions;
 use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
 
-use crate::mount_table::{check_fuse_access, is_mounted, reserve_mount_point, resolve_mount_point};
+use crate::mount_table::{is_mounted, reserve_mount_point, resolve_mount_point};
 use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::{format_node_name, watch_termination};
 
 /// On a busy core the worker gets a tenth of the time, so a task that it has pulled still finishes.
 const WORKER_NICENESS: i32 = 10;
 
-const EXAMPLES: &str = "Runs in the foreground. SIGTERM or SIGINT commits and unmounts.
+const EXAMPLES: &str = "Needs root. Runs in the foreground. SIGTERM or SIGINT commits and unmounts.
 
 Examples:
   logmerge mount --config /etc/logmerge/cluster.toml /mnt/shared
@@ -47,9 +47,7 @@ pub struct Arguments {
     /// Do not move a FUSE thread to the core of a busy caller
     #[arg(long)]
     no_thread_placement: bool,
-    /// As root, mount without a loop device. Each change then waits for its commit
     #[arg(long)]
-    no_loop_device: bool,
     /// How long to wait for a leader before mounting
     #[arg(long, value_name = "DURATION", default_value = "5min", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -67,19 +65,18 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         local_posix_locks,
         legacy_kernel,
         no_thread_placement,
-        no_loop_device,
         read_only,
         subdirectory,
         timeout,
         shutdown_timeout,
         daemon,
     } = arguments;
+    logmerge_fuse::check_mount_requirements()?;
     let transport = options.create_transport(Role::Client, &daemon).await?;
     let mount_point = resolve_mount_point(&mount_point)?;
     let path = mount_point.display();
     ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");
     ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
-    check_fuse_access()?;
     let reservation = reserve_mount_point(&mount_point)?;
 
     let name = format_node_name(&path);
@@ -93,7 +90,6 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         legacy_kernel,
         local_posix_locks,
         no_thread_placement,
-        no_loop_device,
         read_only,
         subdirectory,
     };

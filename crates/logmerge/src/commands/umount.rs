@@ -133,8 +133,7 @@ async fn wait_for_exit(process: OwnedFd) -> io::Result<()> {
 }
 
 async fn unmount_when_idle(mount_point: &Path) -> anyhow::Result<()> {
-    // `fusermount3` reports only the text of the error.
-    let is_busy = |error: &anyhow::Error| error.root_cause().to_string().contains("resource busy");
+    let is_busy = |error: &anyhow::Error| error.downcast_ref() == Some(&Errno::BUSY);
     let deadline = Instant::now() + BUSY_TIMEOUT;
     loop {
         match unmount_file_system(mount_point, UnmountFlags::empty()) {

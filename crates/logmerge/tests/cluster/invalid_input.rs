@@ -3,7 +3,7 @@
 use std::net::TcpListener;
 
 use crate::fixture::Cluster;
-use crate::isolation::run_in_own_process;
+use crate::isolation::{run_as_root, run_in_own_process};
 
 #[test]
 fn invalid_options_create_nothing() {
@@ -17,11 +17,43 @@ fn invalid_options_create_nothing() {
         ("cluster down .", "holds no cluster"),
         ("format cluster --servers a --stores b:1", "an address must be HOST:PORT"),
         ("status", "load configuration failed (path=cluster.toml)"),
+        ("mount --no-loop-device .", "unexpected argument '--no-loop-device'"),
         ("umount .", "no logmerge file system is mounted"),
     ] {
         cluster.assert_command_fails(arguments, expected_message);
     }
     assert_eq!(cluster.run_script("ls -A"), "");
+}
+
+#[test]
+fn mount_without_a_privilege_is_refused_and_creates_nothing() {
+    const HIDE_LOOP_DEVICES: &str =
+        r#"unshare --mount sh -ec 'mount -t tmpfs none /dev; mknod /dev/fuse c 10 229; exec "$@"' sh"#;
+    const BECOME_NOBODY: &str = "setpriv --reuid=65534 --inh-caps=+dac_override --ambient-caps=+dac_override";
+    run_as_root(|| {
+        let cluster = Cluster::create_directory();
+        for (launcher, requirement) in [
+            (BECOME_NOBODY, "root (uid=65534)"),
+            ("unshare --map-root-user --mount", "the initial user namespace"),
+            ("setpriv --bounding-set=-sys_admin", "CAP_SYS_ADMIN"),
+            ("setpriv --bounding-set=-sys_ptrace,-sys_nice", "CAP_SYS_PTRACE, CAP_SYS_NICE"),
+            ("setpriv --bounding-set=-dac_override", "CAP_DAC_OVERRIDE"),
+            ("setpriv --bounding-set=-dac_read_search", "CAP_DAC_READ_SEARCH"),
+            ("setpriv --bounding-set=-mknod", "CAP_MKNOD"),
+            (HIDE_LOOP_DEVICES, "/dev/loop-control"),
+        ] {
+            for arguments in ["mount .", "cluster up new"] {
+                let program = env!("CARGO_BIN_EXE_logmerge");
+                let output = cluster.run_script(&format!(r#"! {launcher} "{program}" {arguments} 2>&1"#));
+                let has_requirement = output.contains(&format!("a mount needs {requirement}"));
+                assert!(
+                    has_requirement && output.contains("bind-mount"),
+                    "launcher={launcher}, output={output}"
+                );
+            }
+        }
+        assert_eq!(cluster.run_script("ls -A"), "");
+    });
 }
 
 #[test]

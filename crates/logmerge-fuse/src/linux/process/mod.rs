@@ -3,7 +3,6 @@
 //! Kernel function names, from `wchan` and `stack`, are hints: a name that is present is evidence, and a missing one is none.
 
 mod credentials;
-mod path_argument;
 mod progress;
 mod system_call;
 
@@ -17,7 +16,6 @@ use procfs::process::{Process, Stat, Status};
 use rustix::thread::CapabilitySet;
 
 pub use self::credentials::{has_own_user_ids, read_credentials};
-pub use self::path_argument::read_target_name;
 pub use self::progress::{
     ProgressProbe, Sleep, identify_sleep, is_suspended, list_all_threads, list_descendant_threads,
     wait_for_runnable_threads,
@@ -68,7 +66,7 @@ fn parse_thread_file<T: FromRead>(thread_id: u32, name: &str) -> Option<T> {
 pub struct KernelFunctions(String);
 
 impl KernelFunctions {
-    /// The stack of a thread that is waiting for a reply. Only root can read it.
+    /// The stack of a thread that is waiting for a reply.
     pub fn read_request_stack(thread_id: u32) -> Option<Self> {
         let mut stacks = (0..STACK_READ_ATTEMPTS).map(|_| Self(read_thread_file(thread_id, "stack")));
         stacks.find(|stack| stack.contains_any(&["fuse_"]))
@@ -80,9 +78,8 @@ impl KernelFunctions {
         Self::read_request_stack(thread_id)
     }
 
-    /// The stack of the sender of a LOOKUP, once it has left its CPU. Only root can read it.
+    /// The stack of the sender of a LOOKUP, once it has left its CPU.
     pub async fn read_lookup_stack(thread_id: u32) -> Option<Self> {
-        rustix::process::geteuid().is_root().then_some(())?;
         let mut poll_count = 0;
         while poll_count < STACK_POLL_COUNT {
             match Self::read_request_stack(thread_id) {
@@ -116,13 +113,6 @@ pub fn is_checking_permission(thread_id: u32) -> bool {
 /// Whether the thread has the name of `program`.
 pub fn is_running_program(thread_id: u32, program: &str) -> bool {
     read_thread_file(thread_id, "comm").trim_end() == program
-}
-
-/// Whether the thread, which is waiting for a reply, is known to be copying a file to the upper layer of overlayfs.
-pub async fn is_copying_up(thread_id: u32) -> bool {
-    KernelFunctions::wait_for_request_stack(thread_id)
-        .await
-        .is_some_and(|stack| stack.contains_any(&[" ovl_copy_up"]))
 }
 
 /// Whether the thread, which is waiting for a LOOKUP reply, is known to be about to create that name: in `mkdir`, `mknod`, `symlink` or `link`.

@@ -15,7 +15,6 @@ use rustix::process::{DumpableBehavior, Signal, set_dumpable_behavior};
 
 use super::sizes::read_with_sendfile;
 use super::{Mounts, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background};
-use crate::isolation::run_as_ordinary_user;
 
 /// Takes a file, data, an offset and `RWF_*` flags.
 type WriteFunction = fn(&File, &[u8], u64, i32) -> io::Result<usize>;
@@ -197,12 +196,12 @@ fn write_after_pipe(
 
 /// `/proc` shows the arguments of the failed call, which match the append's request.
 #[test]
-fn append_that_runs_at_the_end_of_a_failed_write_of_its_bytes_keeps_a_remote_append_without_root() {
+fn append_that_runs_at_the_end_of_a_failed_write_of_its_bytes_keeps_a_remote_append() {
     const UNSUPPORTED_FLAG: i32 = 1 << 30;
     if let Err(error) = IoUring::new(1) {
         return println!("io_uring is unavailable: {error}");
     }
-    run_without_root(|mounts| {
+    run_in_each_kernel_mode("", |_, mounts| {
         for round in 0..20 {
             let local = open_with_outdated_size(mounts, "file", libc::O_DIRECT, "initremote");
             let repeat_failed_write = |writer: &io::PipeWriter| {
@@ -269,11 +268,7 @@ fn sendfile_succeeds_while_a_truncation_waits_for_a_dead_reader() {
     });
 }
 
-fn run_without_root(test: impl Fn(&Mounts)) {
-    run_as_ordinary_user(|| run_in_each_kernel_mode("", |_, mounts| test(mounts)));
-}
-
-/// Calls `function` while an ordinary user's mount may not trace this process.
+/// Calls `function` while only `CAP_SYS_PTRACE` can trace this process.
 fn run_untraceably(function: impl FnOnce()) {
     set_dumpable_behavior(DumpableBehavior::NotDumpable).unwrap();
     function();
@@ -341,12 +336,7 @@ fn check_writes_after_a_remote_resize(mounts: &Mounts) {
 
 #[test]
 fn write_after_a_remote_resize_matches_a_local_file_system() {
-    run_in_each_kernel_mode("", |_, mounts| check_writes_after_a_remote_resize(mounts));
-}
-
-#[test]
-fn write_after_a_remote_resize_matches_a_local_file_system_without_root() {
-    run_without_root(|mounts| {
+    run_in_each_kernel_mode("", |_, mounts| {
         check_writes_after_a_remote_resize(mounts);
         run_untraceably(|| assert_eq!(compare_with_local_writes(mounts, write_with_pwritev2, 0, false), 0));
     });
@@ -391,8 +381,8 @@ fn write_of_a_32_bit_program_follows_its_append_flags() {
 }
 
 #[test]
-fn failed_write_keeps_a_remote_resize_without_root() {
-    run_without_root(|mounts| {
+fn failed_write_keeps_a_remote_resize() {
+    run_in_each_kernel_mode("", |_, mounts| {
         let unreadable = map_unreadable_buffer();
         let check_writes = || {
             for (index, write) in list_write_functions().into_iter().enumerate() {
@@ -413,29 +403,26 @@ fn failed_write_keeps_a_remote_resize_without_root() {
 }
 
 #[test]
-fn truncation_to_an_outdated_size_applies_without_root() {
-    run_without_root(|mounts| {
-        let check_truncations = |max_failure_count| {
+fn truncation_to_an_outdated_size_applies() {
+    run_in_each_kernel_mode("", |_, mounts| {
+        let check_truncations = || {
             for open_flags in [libc::O_WRONLY, libc::O_RDWR] {
                 let local = open_with_outdated_size(mounts, "file", open_flags, "");
                 for (remote_text, expected_text) in [("re", "re\0\0"), ("remote", "remo")].repeat(2) {
                     fs::write(mounts[1].join("file"), remote_text).unwrap();
-                    assert!(
-                        (0..=max_failure_count)
-                            .any(|_| rustix::fs::ftruncate(&local, 4) != Err(rustix::io::Errno::INTR))
-                    );
+                    rustix::fs::ftruncate(&local, 4).unwrap();
                     assert_eq!(fs::read_to_string(mounts[1].join("file")).unwrap(), expected_text);
                 }
             }
         };
-        check_truncations(0);
-        run_untraceably(|| check_truncations(1000));
+        check_truncations();
+        run_untraceably(check_truncations);
     });
 }
 
 #[test]
-fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open_without_root() {
-    run_without_root(|[first, second, _]| {
+fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
         run_untraceably(|| {
             for (index, (mount, text)) in [first, second]
                 .map(|mount| [(mount, "re"), (mount, "remote")])
@@ -460,8 +447,8 @@ fn untraceable_process_gets_no_error_unless_its_file_is_resized_while_open_witho
 }
 
 #[test]
-fn untraceable_thread_gets_no_error_from_a_write_only_file_that_nobody_else_uses_without_root() {
-    run_without_root(|[mount, ..]| {
+fn untraceable_thread_gets_no_error_from_a_write_only_file_that_nobody_else_uses() {
+    run_in_each_kernel_mode("", |_, [mount, ..]| {
         let compare_calls = |seed: usize| {
             let reference_directory = tempfile::tempdir().unwrap();
             let paths = [mount, reference_directory.path()].map(|directory| directory.join(seed.to_string()));
@@ -498,9 +485,9 @@ fn untraceable_thread_gets_no_error_from_a_write_only_file_that_nobody_else_uses
 }
 
 #[test]
-fn plain_appends_to_a_shared_log_never_fail_without_root() {
+fn plain_appends_to_a_shared_log_never_fail() {
     const RECORD_COUNT: usize = 100;
-    run_without_root(|mounts| {
+    run_in_each_kernel_mode("", |_, mounts| {
         let check_appends = |name: &str| {
             run_threads(3, |node| {
                 let open_flags = libc::O_APPEND | [libc::O_WRONLY, libc::O_RDWR, libc::O_DIRECT][node];
@@ -521,8 +508,8 @@ fn plain_appends_to_a_shared_log_never_fail_without_root() {
 }
 
 #[test]
-fn retried_append_succeeds_during_continuous_remote_appends_without_root() {
-    run_without_root(|[first, second, _]| {
+fn retried_append_succeeds_during_continuous_remote_appends() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
         let (local, remote) =
             (open_with_flags(first.join("file"), 0), open_with_flags(second.join("file"), libc::O_APPEND));
         let append_locally = || {
@@ -542,8 +529,8 @@ fn retried_append_succeeds_during_continuous_remote_appends_without_root() {
 }
 
 #[test]
-fn direct_writes_to_disjoint_ranges_never_fail_without_root() {
-    run_without_root(|[first, second, _]| {
+fn direct_writes_to_disjoint_ranges_never_fail() {
+    run_in_each_kernel_mode("", |_, [first, second, _]| {
         for block_bytes in [4096, 3 << 19] {
             let name = block_bytes.to_string();
             let [mut local, remote] =
@@ -615,8 +602,8 @@ fn append_after_modification(
 }
 
 #[test]
-fn append_that_runs_at_the_end_of_a_write_to_its_file_keeps_a_remote_append_without_root() {
-    run_without_root(|mounts| {
+fn append_that_runs_at_the_end_of_a_write_to_its_file_keeps_a_remote_append() {
+    run_in_each_kernel_mode("", |_, mounts| {
         // The first writes at the file position, which then equals the append's offset.
         let functions: [WriteFunction; 2] = [|mut file, data, _, _| file.write(data), write_with_pwritev2];
         for (index, write) in functions.into_iter().enumerate() {

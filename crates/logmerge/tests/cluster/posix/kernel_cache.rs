@@ -203,28 +203,9 @@ fn stat_forces_the_commit_of_a_directory_and_a_walk_does_not() {
             cluster.get_status_number("commit_count") - first_status["commit_count"].as_u64().unwrap()
         };
         let walk_count = count_commits("test -d mnt/1/$name/child");
-        // A daemon that cannot read its callers' kernel stacks treats each walk as a `stat`.
-        assert_eq!(walk_count < 40, fs::read("/proc/self/stack").is_ok(), "walk_count={walk_count}");
+        assert!(walk_count < 40, "walk_count={walk_count}");
         assert!(count_commits("test $(stat -c %.9Y mnt/1/$name) = $(stat -c %.9Y mnt/0/$name)") >= 40);
     });
-}
-
-#[test]
-fn daemon_without_capabilities_is_coherent() {
-    let cluster = Cluster::start("--mounts 1");
-    cluster.run_script(&format!(
-        r#"mkdir unprivileged mnt/0/directory
-        if [[ $EUID == 0 ]]; then isolate='unshare --map-root-user --mount'; else isolate=; fi
-        $isolate bash -euc '
-            "$0" mount --config cluster.toml unprivileged & trap "kill $!; wait" EXIT
-            until mountpoint -q unprivileged; do kill -0 $!; sleep 0.05; done
-            for name in {{1..20}}; do
-                touch mnt/0/directory/$name
-                test -e unprivileged/directory/$name
-                test $(stat -c %.9Y unprivileged/directory) = $(stat -c %.9Y mnt/0/directory)
-            done' "{}""#,
-        env!("CARGO_BIN_EXE_logmerge")
-    ));
 }
 
 #[test]

@@ -69,20 +69,42 @@ fn inode_counts_follow_merged_files() {
 }
 
 #[test]
-fn overlay_keeps_its_upper_directory_on_a_mount() {
+fn overlay_refuses_an_upper_layer_on_a_mount() {
+    run_as_root(|| {
+        let cluster = Cluster::start("--mounts 1 --servers 1 --workers 0");
+        let output = cluster.run_script(
+            "mkdir mnt/0/{upper,work} lower merged; echo text > mnt/0/upper/file
+            unshare --mount mount -t overlay none -o lowerdir=lower,upperdir=mnt/0/upper,workdir=mnt/0/work merged || echo refused",
+        );
+        assert_eq!(output, "refused\n");
+        let [source, target] = ["mnt/0/upper/file", "mnt/0/upper/new"].map(|path| cluster.get_path(path));
+        let (directory, flags) = (rustix::fs::CWD, rustix::fs::RenameFlags::WHITEOUT);
+        assert_eq!(
+            rustix::fs::renameat_with(directory, source, directory, target, flags),
+            Err(rustix::io::Errno::INVAL)
+        );
+        assert_eq!(cluster.run_script("cd mnt/0/upper; grep -r ."), "file:text\n");
+    });
+}
+
+/// `old_upper` has a whiteout, as the upper layers of earlier versions do.
+#[test]
+fn overlay_has_its_lower_layers_on_a_mount() {
     run_as_root(|| {
         let cluster = Cluster::start("--mounts 2 --servers 1 --workers 0");
         let output = cluster.run_script(
-            r#"mkdir -p mnt/0/{lower/directory,upper,work} merged
-            for name in changed removed renamed directory/hidden; do echo old > mnt/0/lower/$name; done
+            r#"mkdir -p mnt/1/{lower/directory,old_upper} layers merged
+            for name in changed removed renamed hidden directory/file; do echo old > mnt/1/lower/$name; done
+            mknod mnt/1/old_upper/hidden c 0 0
             unshare --mount bash -euc '
-                mount -t overlay none -o lowerdir=mnt/0/lower,upperdir=mnt/0/upper,workdir=mnt/0/work merged
+                mount -t tmpfs none layers; mkdir layers/{upper,work}
+                mount -t overlay none -o lowerdir=mnt/0/old_upper:mnt/0/lower,upperdir=layers/upper,workdir=layers/work merged
                 cd merged
                 echo new >> changed; rm -r removed directory; mv renamed moved; mkdir directory
                 grep -r . | sort'
-            stat -c '%F %t:%T' mnt/1/upper/renamed"#,
+            cat mnt/1/lower/changed"#,
         );
-        assert_eq!(output, "changed:new\nchanged:old\nmoved:old\ncharacter special file 0:0\n");
+        assert_eq!(output, "changed:new\nchanged:old\nmoved:old\nold\n");
         cluster.run_command("fsck");
     });
 }

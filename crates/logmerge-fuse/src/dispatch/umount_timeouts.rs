@@ -1,7 +1,4 @@
-//! Commits for an unmount that leaves other mounts of the file system, and the timeouts of the `umount` program.
-//!
-//! A bind mount or a namespace's copy has no [hook](crate::own_mount::unmount_hook), but the program sends a STATFS first, whose
-//! reply can wait for the commit. A commit for a program that only has its name does no harm.
+//! The timeouts of the requests that the `umount` program sends before it unmounts, so that it works in an outage.
 
 use std::time::Duration;
 
@@ -12,25 +9,17 @@ use super::Context;
 use crate::file_cache::run_until_aborted;
 use crate::linux::process::{KernelFunctions, is_running_program};
 
-const UMOUNT_COMMIT_TIMEOUT: Duration = Duration::from_secs(3);
+const UMOUNT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Context {
-    /// An unmount must not wait through an outage unless it ends the last mount, which also sends DESTROY.
-    pub(super) async fn commit_for_unmount(&self) {
-        let state = self.state.clone();
-        let commit = tokio::spawn(async move { state.commits.commit_before_unmount().await });
-        let _ = timeout(UMOUNT_COMMIT_TIMEOUT, commit).await;
-    }
-
     /// Handles a STATFS. That of `umount` has a timeout, and the program ignores the error.
-    pub(super) async fn get_usage_and_commit_for_umount(&self) -> Result<Usage> {
+    pub(super) async fn get_usage(&self) -> Result<Usage> {
         if !is_running_program(self.thread_id(), "umount") {
             return self.caller.get_usage().await;
         }
-        let get_usage = timeout(UMOUNT_COMMIT_TIMEOUT, Box::pin(self.caller.get_usage()));
-        let (usage, ()) = tokio::join!(get_usage, self.commit_for_unmount());
+        let usage = timeout(UMOUNT_TIMEOUT, Box::pin(self.caller.get_usage())).await;
         usage.map_err(|_| {
-            Error::new(libc::EIO, format!("get status timed out (timeout={UMOUNT_COMMIT_TIMEOUT:?})"))
+            Error::new(libc::EIO, format!("get status timed out (timeout={UMOUNT_TIMEOUT:?})"))
         })?
     }
 
@@ -47,7 +36,7 @@ impl Context {
         let thread_id = self.thread_id();
         let wait_for_timeout = || async {
             // The program makes several such calls.
-            self.watchdog.run_until_expiry(sleep(UMOUNT_COMMIT_TIMEOUT)).await;
+            self.watchdog.run_until_expiry(sleep(UMOUNT_TIMEOUT)).await;
             let is_stat_of_umount = is_running_program(thread_id, "umount")
                 && (KernelFunctions::wait_for_request_stack(thread_id).await)
                     .is_some_and(|stack| stack.contains_any(&[" fuse_update_get_attr+", " vfs_getattr"]));
@@ -57,11 +46,8 @@ impl Context {
         };
         // Only a request that has to wait allocates.
         let signal = async { Box::pin(wait_for_timeout()).await };
-        run_until_aborted(request, signal, UMOUNT_COMMIT_TIMEOUT).await.unwrap_or_else(|| {
-            Err(Error::new(
-                libc::EIO,
-                format!("get attributes timed out (timeout={UMOUNT_COMMIT_TIMEOUT:?})"),
-            ))
+        run_until_aborted(request, signal, UMOUNT_TIMEOUT).await.unwrap_or_else(|| {
+            Err(Error::new(libc::EIO, format!("get attributes timed out (timeout={UMOUNT_TIMEOUT:?})")))
         })
     }
 }

@@ -1,5 +1,0 @@
-"""`syncfs(2)` and `umount2(2)` succeed without a commit on a mount that is not `fuseblk`."""
-
-from fixture.isolation import run_variant
-
-run_variant("clients/syncfs-and-umount-commit-nothing", "--system-calls", "--no-loop-device")

@@ -1,8 +1,0 @@
-"""On a mount without CAP_SYS_NICE, a reader that gets no CPU time delays another node's append for over an eighth of the lease.
-
-Usage: starved-reader-delays-unprivileged-mount.py LOGMERGE_BINARY [--control]
-"""
-
-from fixture.isolation import run_variant
-
-run_variant("pages/delayed-lseek-returns-unbounded-size", "--check-delay")
