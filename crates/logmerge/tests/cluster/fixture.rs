@@ -1,4 +1,4 @@
-//! A local cluster that is removed when its test ends, also if the test process is killed.
+//! A local cluster that stops when its test ends, also if the test process is killed. Only a failed test leaves its directory.
 
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -15,7 +15,7 @@ const WAIT_TIMEOUT: Duration = Duration::from_secs(120);
 const TEST_TIMEOUT: Duration = Duration::from_secs(600);
 const LOG_TAIL_LINES: usize = 15;
 /// Arguments: the binary, the cluster's directory, and how many seconds to wait for the end of standard input.
-const CLEANUP_SCRIPT: &str = r#"read -t "$2"; "$0" cluster down "$1"; cat; rm -rf --one-file-system "$1""#;
+const CLEANUP_SCRIPT: &str = r#"read -t "$2"; "$0" cluster down "$1"; cat"#;
 
 /// `LOGMERGE_TEST_BINARY` selects another build, to show that a test fails there.
 fn get_binary_path() -> String {
@@ -32,10 +32,12 @@ pub struct Cluster {
 impl Cluster {
     /// Returns an empty directory. Its name has a space, which `/proc/self/mounts` escapes.
     pub fn create_directory() -> Self {
-        Self::create_directory_in(env!("CARGO_TARGET_TMPDIR"), "cluster ")
+        Self::create_named_directory("cluster ")
     }
 
-    pub fn create_directory_in(parent: &str, name_prefix: &str) -> Self {
+    pub fn create_named_directory(name_prefix: &str) -> Self {
+        // Other users may be unable to reach Cargo's target directory.
+        let parent = std::env::var("TMPDIR").unwrap_or("/var/tmp".into());
         let directory = tempfile::TempDir::with_prefix_in(name_prefix, parent).unwrap().keep();
         let cleanup_process = Command::new("bash")
             .args(["-c", CLEANUP_SCRIPT, &get_binary_path()])
@@ -174,6 +176,11 @@ impl Drop for Cluster {
         }
         // `wait` closes the script's standard input.
         self.cleanup_process.wait().unwrap();
+        if std::thread::panicking() {
+            eprintln!("the cluster is kept (directory={:?})", self.directory);
+        } else {
+            Command::new("rm").args(["-rf", "--one-file-system"]).arg(&self.directory).status().unwrap();
+        }
     }
 }
 

@@ -46,7 +46,7 @@ fn check_and_remove_devices(cluster: &Cluster, nodes: &str) {
 }
 
 #[test]
-#[ignore = "needs dm-flakey; scripts/test-old-kernel runs it in a guest"]
+#[ignore = "needs dm-flakey; scripts/test runs it in a guest"]
 fn synced_files_survive_a_failed_sync_on_each_server_and_a_remount_of_the_disks() {
     let cluster = Cluster::start("--mounts 1 --set commit_interval=10min");
     let run_script = |script: &str| cluster.run_script(&format!("{LOAD_TABLE}\n{script}"));
@@ -72,7 +72,7 @@ fn synced_files_survive_a_failed_sync_on_each_server_and_a_remount_of_the_disks(
 }
 
 #[test]
-#[ignore = "needs dm-flakey; scripts/test-old-kernel runs it in a guest"]
+#[ignore = "needs dm-flakey; scripts/test runs it in a guest"]
 fn scrubber_finds_and_repairs_corruption_behind_the_page_cache() {
     let cluster =
         Cluster::start("--mounts 1 --servers 1 --stores 2 --store-capacity 128MiB --set scrub_interval=1s");

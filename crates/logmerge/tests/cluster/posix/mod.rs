@@ -50,8 +50,7 @@ fn run_in_each_kernel_mode(options: &str, test: impl Fn(&Cluster, &Mounts)) {
     run_in_own_process(|| {
         for kernel_option in ["", "--mount-option --legacy-kernel"] {
             println!("kernel_option={kernel_option:?}");
-            // Other users may be unable to reach Cargo's target directory.
-            let cluster = Cluster::create_directory_in("/var/tmp", "logmerge-test-")
+            let cluster = Cluster::create_named_directory("logmerge-test-")
                 .start_nodes(&format!("--mounts 3 {options} {kernel_option}"));
             test(&cluster, &[0, 1, 2].map(|index| cluster.get_path(format!("mnt/{index}"))));
             cluster.run_command("fsck");
