@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use futures::future::{BoxFuture, join_all};
 use logmerge_check::fsck::{FsckOptions, ProblemKind, check_cluster};
 use logmerge_check::history::{ProcessId, Record, ThreadId};
-use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, WorkloadThread};
+use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, WorkloadThread, resume_changes};
 use logmerge_fs::{Caller, FileSystem, Options};
 use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
@@ -26,6 +26,8 @@ use crate::{History, LEASE, Random, Simulation, connect_client};
 const WORKLOAD_DIRECTORY: &str = "/history";
 const PHASE_NANOSECONDS: NonZeroU64 = NonZeroU64::new(LEASE.as_nanos() as u64 / 3).unwrap();
 const POLLING_THREAD_COUNT: u32 = 2;
+/// The uids start at 1, since a resume by root applies to all.
+const HISTORY_UID_COUNT: u32 = 2;
 /// An operation that has not finished this long after the cluster became healthy is stuck.
 const STUCK_LEASES: u32 = 10;
 
@@ -53,13 +55,9 @@ impl Workload {
     }
 
     fn create_thread(&self, client: &FileSystem, process_id: ProcessId, thread_index: u32) -> WorkloadThread {
-        let backend = Box::new(LibraryBackend::new(client, WORKLOAD_DIRECTORY, thread_index));
-        WorkloadThread::new(
-            backend,
-            Arc::new(self.history.clone()),
-            ThreadId { process_id, thread_index },
-            self.options,
-        )
+        let thread_id = ThreadId { process_id, thread_index, uid: 1 + thread_index % HISTORY_UID_COUNT };
+        let backend = Box::new(LibraryBackend::new(client, WORKLOAD_DIRECTORY, thread_id));
+        WorkloadThread::new(backend, Arc::new(self.history.clone()), thread_id, self.options)
     }
 
     async fn run_client(self, transport: Transport, name: String, process_id: ProcessId, thread_count: u32) {
@@ -76,9 +74,9 @@ impl Workload {
             self.create_thread(&client, process_id, thread_count + index).poll_until(&self.is_stopped).await;
         };
         let [counting_client, resizing_client] =
-            [u32::MAX, u32::MAX - 1].map(|id| client.with_caller(Caller { id, ..client.caller() }));
+            [1000, 1001].map(|id| client.with_caller(Caller { id, uid: id }));
         let increments = self.increment_count.as_ref().map(|count| {
-            repeat_until_stopped(&client, &self.history, &self.is_stopped, || {
+            repeat_until_stopped(&counting_client, &self.history, &self.is_stopped, || {
                 increment_counter(&counting_client, count)
             })
         });
@@ -105,7 +103,7 @@ pub(crate) async fn repeat_until_stopped<F: Future<Output = logmerge_fs::Result<
     operation: impl Fn() -> F,
 ) {
     while !is_stopped.load(Ordering::Relaxed) {
-        let fence_count = client.fence_count();
+        let fence_count = resume_after_rejoin(client).await;
         let was_space_short = history.watch_for_shortage();
         let result = operation().await;
         let lacks_space = was_space_short();
@@ -118,6 +116,14 @@ pub(crate) async fn repeat_until_stopped<F: Future<Output = logmerge_fs::Result<
             );
         }
     }
+}
+
+/// Returns a number of fences, none of which refuses the uid of `client` any longer.
+pub(crate) async fn resume_after_rejoin(client: &FileSystem) -> u64 {
+    let fence_count = client.fence_count();
+    client.resolve_path(WORKLOAD_DIRECTORY).await.expect("wait for the rejoin");
+    resume_changes(client);
+    fence_count
 }
 
 /// Every snapshot must be consistent, also in the middle of a round. Stores may be down or behind.

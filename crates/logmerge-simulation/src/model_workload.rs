@@ -13,6 +13,7 @@ use logmerge_rpc::Transport;
 use rand::prelude::*;
 use tokio::time::sleep;
 
+use crate::clients::resume_after_rejoin;
 use crate::{History, LEASE, Random};
 
 pub(crate) async fn run_models(
@@ -27,10 +28,14 @@ pub(crate) async fn run_models(
     let clients = try_join_all((0..2).map(connect)).await.expect("connect");
     let count_fences = || clients.iter().map(FileSystem::fence_count).sum::<u64>();
     while !is_stopped.load(Ordering::Relaxed) {
-        let (seed, fence_count) = (random.random(), count_fences());
+        let seed = random.random();
+        let fence_count: u64 = join_all(clients.iter().map(resume_after_rejoin)).await.into_iter().sum();
         let directory = format!("/model-{seed:x}");
         let mut was_space_short = history.watch_for_shortage();
         if let Err(error) = clients[0].create_dir(&directory).await {
+            if error.errno() == libc::EIO && count_fences() > fence_count {
+                continue;
+            }
             assert!(
                 error.errno() == libc::ENOSPC && was_space_short(),
                 "create the model's directory: {error}"

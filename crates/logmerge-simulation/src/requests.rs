@@ -52,7 +52,7 @@ mod tests {
     #[test]
     fn only_a_shortage_during_a_change_explains_enospc_or_a_longer_wait() {
         let (object, thread_id) =
-            (Object { group_id: 0, slot: 0 }, ThreadId { process_id: 1, thread_index: 0 });
+            (Object { group_id: 0, slot: 0 }, ThreadId { process_id: 1, thread_index: 0, uid: 0 });
         let (read, write) = (Request::Read(object), Request::Change(object, Change::Write(1)));
         let enospc = Response::Failed { errno: libc::ENOSPC };
         // Times are in leases, and each request starts at 10.

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::Duration;
 
 use async_trait::async_trait;
-use logmerge_fs::{FileSystem, InodeEvent, InodeNumber, Kernel, LockMode, Result};
+use logmerge_fs::{Caller, Credentials, FileSystem, InodeEvent, InodeNumber, Kernel, LockMode, Result};
 use logmerge_runtime::Environment;
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -48,6 +48,17 @@ impl Kernel for SimulatedKernel {
     async fn invalidate_files(self: Arc<Self>, _: Vec<InodeNumber>, retained: Option<LockMode>) {
         self.sleep_randomly(LEASE / 200).await;
         self.state.lock().size_bytes.take_if(|_| retained.is_none());
+    }
+
+    /// The workloads' uids share their files.
+    fn read_credentials(&self, _: Caller) -> Credentials {
+        let all_ids = Vec::from_iter(std::iter::once(0..u64::MAX));
+        Credentials {
+            capabilities: u64::MAX,
+            mapped_uids: all_ids.clone(),
+            mapped_gids: all_ids,
+            ..Credentials::default()
+        }
     }
 
     async fn deliver_closes(self: Arc<Self>, _: bool) {}

@@ -23,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use super::events::ClientEvents;
+use super::fences::{Fence, Fences};
 use super::operations::{NEVER, Operation, Process};
 use super::{
     ABSENT, Change, GroupId, HistoryReport, Object, ObjectKind, Request, Response, ThreadId, ViolationKind,
@@ -89,7 +90,7 @@ impl DurableDirectories {
         for operation in operations {
             if let Request::Change(object, change) = operation.request
                 && operation.is_successful_change()
-                && operation.earliest_loss_time.is_none()
+                && operation.possible_loss.earliest_suspension_time.is_none()
             {
                 for directory in list_directories(object, change) {
                     let time = times.entry(directory).or_insert(NEVER);
@@ -110,6 +111,7 @@ struct ErrorChecker<'a> {
     process: &'a Process<'a>,
     /// `None` means unknown, so that any event may have occurred.
     events: Option<&'a ClientEvents>,
+    fences: &'a Fences,
     max_clock_skew: u64,
     threads: BTreeMap<ThreadId, ThreadCauses>,
     /// For each directory that the process has changed.
@@ -146,7 +148,11 @@ impl ErrorChecker<'_> {
         };
         let fence_times = events.filter(|_| *is_mount).into_iter().flat_map(|events| &events.fence_times);
         fence_times
-            .filter(|time| has_change_to_lose(operations, **time, max_clock_skew))
+            .filter(|time| {
+                self.fences
+                    .list_between(**time, **time)
+                    .any(|fence| has_change_to_lose(operations, fence, None))
+            })
             .map(|time| time.saturating_sub(max_clock_skew)..=find_report_time(time + max_clock_skew))
             .collect()
     }
@@ -165,9 +171,18 @@ impl ErrorChecker<'_> {
                 || object.is_name() && self.has_fence_during(operation))
     }
 
+    /// Whether a fence may have found an uncommitted change of the uid of `change`, which has not been resumed since.
+    fn may_be_refused(&self, change: &Operation) -> bool {
+        self.fences.list_between(0, change.return_time).any(|fence| {
+            fence.may_refuse_change(change)
+                && has_change_to_lose(&self.process.operations, fence, Some(change.thread_id.uid))
+        })
+    }
+
     fn has_cause(&mut self, operation: &Operation, errno: i32) -> bool {
-        let Self { process, events, max_clock_skew, .. } = *self;
+        let Self { process, events, fences, max_clock_skew, .. } = *self;
         let (is_fenced, may_lack_path) = (self.has_fence_during(operation), self.may_lack_path(operation));
+        let may_be_refused = self.may_be_refused(operation);
         let mut active_guards = self.guard_intervals.iter().filter(|interval| {
             *interval.start() <= operation.return_time && operation.invoke_time <= *interval.end()
         });
@@ -183,8 +198,13 @@ impl ErrorChecker<'_> {
             (self.threads.entry(operation.thread_id).or_default(), operation.return_time);
         let take_loss = |cursor: &mut CauseCursor| {
             events.is_none_or(|events| {
-                std::iter::from_fn(|| cursor.take_cause(&events.fence_times, end_time, max_clock_skew))
-                    .any(|time| has_change_to_lose(&process.operations, time, max_clock_skew))
+                std::iter::from_fn(|| cursor.take_cause(&events.fence_times, end_time, max_clock_skew)).any(
+                    |time| {
+                        fences
+                            .list_between(time, time)
+                            .any(|fence| has_change_to_lose(&process.operations, fence, None))
+                    },
+                )
             })
         };
         match (errno, operation.request) {
@@ -204,11 +224,12 @@ impl ErrorChecker<'_> {
                 take_cause(&mut thread.backlog_refusals, |events| &events.backlog_refusal_times, end_time)
             }
             (libc::EIO, _) if is_fenced => true,
+            (libc::EIO, Request::Change(..)) if may_be_refused => true,
             (libc::ENOENT, _) => is_fenced && may_lack_path,
             (libc::ENODATA, Request::Read(object)) => {
                 let is_lost_write = |other: &Operation| {
                     matches!(other.request, Request::Change(changed, Change::Write(_) | Change::Create(_)) if changed == object)
-                        && other.earliest_loss_time.is_some_and(|time| time <= end_time)
+                        && other.possible_loss.earliest_suspension_time.is_some_and(|time| time <= end_time)
                 };
                 is_fenced && object.is_name() && process.operations.iter().any(is_lost_write)
             }
@@ -254,24 +275,24 @@ fn needs_running_client(operation: &Operation) -> bool {
     }
 }
 
-/// Whether a change may have been uncommitted at `fence_time`. A request without effect counts too, since it makes
-/// temporary files.
-fn has_change_to_lose(operations: &[Operation], fence_time: u64, max_clock_skew: u64) -> bool {
-    let earlier =
-        &operations[..operations.partition_point(|other| other.invoke_time <= fence_time + max_clock_skew)];
-    let last_commit = earlier
-        .iter()
-        .rfind(|other| other.is_successful_commit() && other.return_time + max_clock_skew < fence_time);
+/// Whether a change of `uid`, or of any for `None`, may have been uncommitted at `fence`. A request without effect counts too,
+/// since it makes temporary files.
+fn has_change_to_lose(operations: &[Operation], fence: &Fence, uid: Option<u32>) -> bool {
+    let earlier = &operations[..operations.partition_point(|other| other.invoke_time <= fence.latest_time)];
+    let last_commit =
+        earlier.iter().rfind(|other| other.is_successful_commit() && other.return_time < fence.earliest_time);
     let commit_time = last_commit.map_or(0, |commit| commit.invoke_time);
-    earlier
-        .iter()
-        .rev()
-        .any(|other| matches!(other.request, Request::Change(..)) && other.return_time >= commit_time)
+    earlier.iter().rev().any(|other| {
+        matches!(other.request, Request::Change(..))
+            && other.return_time >= commit_time
+            && uid.is_none_or(|uid| uid == other.thread_id.uid)
+    })
 }
 
 pub(super) fn check_errors(
     process: &Process,
     events: Option<&ClientEvents>,
+    fences: &Fences,
     directories: &DurableDirectories,
     max_clock_skew: u64,
     report: &mut HistoryReport,
@@ -282,6 +303,7 @@ pub(super) fn check_errors(
         directories,
         process,
         events,
+        fences,
         max_clock_skew,
         threads,
         directory_fences,

@@ -91,6 +91,7 @@ impl Refusal {
 /// The times of the events of all clients of one name, each sorted.
 #[derive(Default)]
 pub(super) struct ClientEvents {
+    pub last_register_time: u64,
     pub fence_times: Vec<u64>,
     pub space_refusal_times: Vec<u64>,
     pub backlog_refusal_times: Vec<u64>,
@@ -162,7 +163,7 @@ impl<'a> Replay<'a> {
                 );
                 self.clients.insert(client_id, Client { name, last_commit: None });
                 self.client_names.insert(client_id, name);
-                self.client_events.entry(name).or_default();
+                self.client_events.entry(name).or_default().last_register_time = time;
             }
             EventKind::Commit { client_id, transaction_number, tree_id, sequence, ref log_segment_ids } => {
                 require(

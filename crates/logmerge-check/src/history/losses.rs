@@ -1,118 +1,135 @@
-//! The losses that the promises allow.
+//! What the promises allow a fence to do to a change.
 //!
-//! A change may be lost only if all of these hold:
+//! A fence *suspends* the uncommitted changes of its client: other clients see the state without them. At its rejoin the
+//! client replays a prefix of them, and *drops* the others. A dead client is fenced too, and drops all.
 //!
-//! 1. Its client is fenced afterwards. A dead client is fenced too, before its locks move.
-//! 2. The next commit of its thread did not succeed. Lost changes are reported once per process, so a failed
-//!    commit of another thread counts as well.
-//! 3. Nothing later is known to be committed before that fence. A commit covers every completed operation of its
-//!    client, and a value that another client has read is committed.
+//! A fence can suspend a change until a later commit of its client has returned, or another client has read a later change.
+//! It can drop the change only if all of these hold as well:
+//!
+//! 1. The next commit of its thread did not succeed. A lost change of an inode is reported once, so a failed commit of
+//!    another thread counts too.
+//! 2. No change that its client made between it and the fence is ever read by another client.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_runtime::HashMap;
 
-use super::operations::{Operation, Process};
+use super::fences::{Fence, Fences};
+use super::operations::{NEVER, Operation, Process};
 use super::{Change, ObjectKind, ProcessId, Request, Response, Value};
 
-/// When the servers fenced the clients of one name.
+/// What fences may have done to one change. Times are by its client's clock.
+#[derive(Debug, Default)]
+pub(super) struct PossibleLoss {
+    /// `None` if no fence can have suspended the change.
+    pub earliest_suspension_time: Option<u64>,
+    /// `None` if the change must survive.
+    pub earliest_drop_time: Option<u64>,
+    /// When the change may have been suspended, and waiting for its replay.
+    pub replay_intervals: Vec<RangeInclusive<u64>>,
+}
+
+fn get_unique_value(operation: &Operation) -> Option<Value> {
+    match operation.request {
+        Request::Change(object, Change::Write(value) | Change::Create(value)) => {
+            (object.kind() != ObjectKind::Mode && operation.may_have_changed()).then_some(value)
+        }
+        _ => None,
+    }
+}
+
+/// For each value that one process wrote and another read, returns when the first such read returned.
+pub(super) fn find_observation_times(processes: &BTreeMap<ProcessId, Process>) -> HashMap<Value, u64> {
+    let operations = processes.values().flat_map(|process| &process.operations);
+    let writers: HashMap<_, _> = operations
+        .clone()
+        .filter_map(|operation| Some((get_unique_value(operation)?, operation.thread_id.process_id)))
+        .collect();
+    let mut times = HashMap::default();
+    for operation in operations {
+        let values = match operation.response {
+            Some(Response::Value(value)) => std::slice::from_ref(value),
+            Some(Response::PageValues(values)) => values,
+            _ => &[],
+        };
+        for value in values {
+            if writers.get(value).is_some_and(|writer| *writer != operation.thread_id.process_id) {
+                let time = times.entry(*value).or_insert(NEVER);
+                *time = operation.return_time.min(*time);
+            }
+        }
+    }
+    times
+}
+
+/// The latest times of a fence that can suspend, and that can drop, the changes that precede some operation.
 #[derive(Clone, Copy)]
-pub(super) struct Fences<'a> {
-    /// Sorted. `None` means unknown.
-    pub times: Option<&'a [u64]>,
-    pub max_clock_skew: u64,
+struct FenceBounds {
+    suspension_time: u64,
+    drop_time: u64,
 }
 
-impl Fences<'_> {
-    /// The earliest time from `start_time` on, by the client's clock, at which it may have been fenced.
-    fn find_next_time(self, start_time: u64) -> Option<u64> {
-        let Some(times) = self.times else { return Some(start_time) };
-        let time = times.get(times.partition_point(|time| time + self.max_clock_skew < start_time))?;
-        Some(time.saturating_sub(self.max_clock_skew).max(start_time))
+/// Element `index` is for the changes that returned before `operations[index]` was invoked.
+fn list_fence_bounds(
+    operations: &[Operation],
+    observation_times: &HashMap<Value, u64>,
+    max_clock_skew: u64,
+) -> Vec<FenceBounds> {
+    let mut bounds = vec![FenceBounds { suspension_time: NEVER, drop_time: NEVER }; operations.len() + 1];
+    for (index, operation) in operations.iter().enumerate().rev() {
+        let commit_time = match get_unique_value(operation) {
+            Some(value) => observation_times.get(&value).map(|time| time + max_clock_skew),
+            None => operation.is_successful_commit().then_some(operation.return_time),
+        };
+        let later = bounds[index + 1];
+        bounds[index] = commit_time.map_or(later, |time| FenceBounds {
+            suspension_time: later.suspension_time.min(time),
+            drop_time: later.drop_time.min(time).min(operation.return_time),
+        });
     }
-
-    fn has_fence_between(self, start_time: u64, end_time: u64) -> bool {
-        self.find_next_time(start_time).is_some_and(|time| time <= end_time)
-    }
+    bounds
 }
 
-/// Applies conditions 1 and 2 to the operations of one process.
-pub(super) fn mark_losable_changes(operations: &mut [Operation], fences: Fences) {
+/// Sets [`Operation::possible_loss`] for the operations of one process.
+pub(super) fn mark_possible_losses(
+    operations: &mut [Operation],
+    fences: &Fences,
+    observation_times: &HashMap<Value, u64>,
+    max_clock_skew: u64,
+) {
+    let bounds = list_fence_bounds(operations, observation_times, max_clock_skew);
     let failed_commits: Vec<_> = operations
         .iter()
         .filter(|operation| operation.request == Request::Commit && !operation.is_successful_commit())
         .map(|operation| operation.invoke_time..operation.return_time)
         .collect();
     let mut next_commit_times = BTreeMap::new();
-    for operation in operations.iter_mut().rev() {
-        if operation.is_successful_commit() {
-            next_commit_times.insert(operation.thread_id, operation.return_time);
-        } else if operation.may_have_changed() {
-            let is_committed = next_commit_times.get(&operation.thread_id).is_some_and(|&commit_time| {
-                failed_commits
-                    .iter()
-                    .all(|failed| failed.end < operation.invoke_time || commit_time < failed.start)
-            });
-            if !is_committed {
-                operation.earliest_loss_time = fences.find_next_time(operation.invoke_time);
-            }
+    for index in (0..operations.len()).rev() {
+        let Operation { thread_id, invoke_time, return_time, .. } = operations[index];
+        if operations[index].is_successful_commit() {
+            next_commit_times.insert(thread_id, return_time);
         }
-    }
-}
-
-fn get_unique_value(request: Request) -> Option<Value> {
-    match request {
-        Request::Change(object, Change::Write(value) | Change::Create(value)) => {
-            (object.kind() != ObjectKind::Mode).then_some(value)
+        if !operations[index].may_have_changed() {
+            continue;
         }
-        _ => None,
-    }
-}
-
-/// Returns the values that one process wrote and another read.
-pub(super) fn find_observed_values(processes: &BTreeMap<ProcessId, Process>) -> HashSet<Value> {
-    let operations = processes.values().flat_map(|process| &process.operations);
-    let writers: HashMap<_, _> = operations
-        .clone()
-        .filter_map(|operation| Some((get_unique_value(operation.request)?, operation.thread_id.process_id)))
-        .collect();
-    operations
-        .flat_map(|operation| {
-            let values = match operation.response {
-                Some(Response::Value(value)) => std::slice::from_ref(value),
-                Some(Response::PageValues(values)) => values,
-                _ => &[],
-            };
-            values.iter().copied().filter(|value| {
-                writers.get(value).is_some_and(|writer| *writer != operation.thread_id.process_id)
-            })
-        })
-        .collect()
-}
-
-/// Applies condition 3 to the operations of one process.
-pub(super) fn unmark_committed_prefixes(
-    operations: &mut [Operation],
-    fences: Fences,
-    observed_values: &HashSet<Value>,
-) {
-    let committed_intervals: Vec<_> = operations
-        .iter()
-        .filter(|operation| {
-            operation.is_successful_commit()
-                || operation.may_have_changed()
-                    && get_unique_value(operation.request)
-                        .is_some_and(|value| observed_values.contains(&value))
-        })
-        .map(|operation| operation.invoke_time..operation.return_time)
-        .collect();
-    for operation in operations {
-        let index = committed_intervals.partition_point(|interval| interval.start <= operation.return_time);
-        if committed_intervals
-            .get(index)
-            .is_some_and(|next| !fences.has_fence_between(operation.invoke_time, next.end))
-        {
-            operation.earliest_loss_time = None;
-        }
+        let is_committed = next_commit_times.get(&thread_id).is_some_and(|&commit_time| {
+            failed_commits.iter().all(|failed| failed.end < invoke_time || commit_time < failed.start)
+        });
+        let bound = bounds[operations.partition_point(|other| other.invoke_time <= return_time)];
+        let get_start_time = |fence: &Fence| fence.earliest_time.max(invoke_time);
+        let suspending_fences = || fences.list_between(invoke_time, bound.suspension_time);
+        operations[index].possible_loss = PossibleLoss {
+            earliest_suspension_time: suspending_fences().next().map(get_start_time),
+            earliest_drop_time: fences
+                .list_between(invoke_time, bound.drop_time)
+                .find(|_| !is_committed)
+                .map(get_start_time),
+            replay_intervals: suspending_fences()
+                .filter_map(|fence| {
+                    Some(get_start_time(fence)..=fence.replay_end_time?.min(bound.suspension_time))
+                })
+                .collect(),
+        };
     }
 }

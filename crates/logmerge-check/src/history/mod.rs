@@ -3,15 +3,18 @@
 //!
 //! 1. `events` checks the life cycle of log trees and merge attempts (P2 to P4), and finds when clients were fenced.
 //! 2. `operations` pairs requests with responses.
-//! 3. `losses` decides which changes P6 allows to be lost, and `errors` requires a cause for each error.
-//! 4. `linearizability` checks each object against a register that can lose only those changes.
+//! 3. `fences` finds when each rejoin had ended, and which uids it may have refused.
+//! 4. `losses` decides which changes a fence may have suspended or dropped, and `errors` requires a cause for each error.
+//! 5. `linearizability` checks each object against a `register` that can lose only those changes.
 
 mod errors;
 mod events;
+mod fences;
 mod linearizability;
 mod losses;
 mod operations;
 mod record;
+mod register;
 #[cfg(test)]
 mod tests;
 
@@ -113,30 +116,30 @@ pub fn check_history(records: &[Record], events: &[Event], max_clock_skew: u64) 
     let mut report = HistoryReport::default();
     let client_events = events::check_events(events, &mut report);
     let mut processes = operations::pair_records(records, &mut report);
+    let observation_times = losses::find_observation_times(&processes);
+    let mut fences = Vec::new();
     for process in processes.values_mut() {
         let events = client_events.get(process.client_name);
-        let times = events.map(|events| events.fence_times.as_slice());
-        let fences = losses::Fences { times, max_clock_skew };
-        losses::mark_losable_changes(&mut process.operations, fences);
-    }
-    let observed_values = losses::find_observed_values(&processes);
-    for process in processes.values_mut() {
-        let events = client_events.get(process.client_name);
-        let times = events.map(|events| events.fence_times.as_slice());
-        let fences = losses::Fences { times, max_clock_skew };
-        losses::unmark_committed_prefixes(&mut process.operations, fences, &observed_values);
+        let process_fences = fences::Fences::new(&process.operations, events, max_clock_skew);
+        losses::mark_possible_losses(
+            &mut process.operations,
+            &process_fences,
+            &observation_times,
+            max_clock_skew,
+        );
+        fences.push(process_fences);
     }
     let directories =
         errors::DurableDirectories::new(processes.values().flat_map(|process| &process.operations));
-    for process in processes.values() {
+    for (process, fences) in processes.values().zip(&fences) {
         let events = client_events.get(process.client_name);
-        errors::check_errors(process, events, &directories, max_clock_skew, &mut report);
+        errors::check_errors(process, events, fences, &directories, max_clock_skew, &mut report);
     }
     let operations: Vec<_> = processes.values().flat_map(|process| &process.operations).collect();
     report.operation_count = operations.len();
     for operation in &operations {
         report.change_count += usize::from(operation.may_have_changed());
-        report.losable_change_count += usize::from(operation.earliest_loss_time.is_some());
+        report.losable_change_count += usize::from(operation.possible_loss.earliest_drop_time.is_some());
         report.commit_count += usize::from(operation.is_successful_commit());
         report.unfinished_count += usize::from(operation.response.is_none());
     }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use super::losses::PossibleLoss;
 use super::{HistoryReport, ProcessId, Record, Request, Response, ThreadId, ViolationKind};
 
 /// The return time of an unfinished operation. Adding a clock skew to it does not overflow an `i64`.
@@ -15,8 +16,7 @@ pub(super) struct Operation<'a> {
     pub response: Option<&'a Response>,
     pub invoke_time: u64,
     pub return_time: u64,
-    /// Set for a change that P6 allows to be lost.
-    pub earliest_loss_time: Option<u64>,
+    pub possible_loss: PossibleLoss,
 }
 
 impl Operation<'_> {
@@ -45,8 +45,12 @@ impl Operation<'_> {
 
 impl fmt::Display for Operation<'_> {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let ThreadId { process_id, thread_index } = self.thread_id;
-        write!(formatter, "time={} thread={process_id}.{thread_index} {:?}", self.invoke_time, self.request)?;
+        let ThreadId { process_id, thread_index, uid } = self.thread_id;
+        write!(
+            formatter,
+            "time={} thread={process_id}.{thread_index} uid={uid} {:?}",
+            self.invoke_time, self.request
+        )?;
         match self.response {
             None => write!(formatter, " unfinished")?,
             Some(Response::Groups(group_ids)) => write!(formatter, " -> {} groups", group_ids.len())?,
@@ -54,7 +58,9 @@ impl fmt::Display for Operation<'_> {
                 write!(formatter, " -> {response:?} duration={}", self.return_time - self.invoke_time)?
             }
         }
-        self.earliest_loss_time.map_or(Ok(()), |time| write!(formatter, " earliest_loss_time={time}"))
+        self.possible_loss
+            .earliest_suspension_time
+            .map_or(Ok(()), |_| write!(formatter, " {:?}", self.possible_loss))
     }
 }
 
@@ -93,7 +99,7 @@ pub(super) fn pair_records<'a>(
                     response: None,
                     invoke_time: time,
                     return_time: NEVER,
-                    earliest_loss_time: None,
+                    possible_loss: PossibleLoss::default(),
                 });
             }
             Record::Return { thread_id, time, ref response } => {

@@ -95,6 +95,8 @@ pub enum Request {
     ListGroups,
     /// `fsync`.
     Commit,
+    /// `logmerge resume` for the thread's uid.
+    Resume,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -122,6 +124,7 @@ pub enum Response {
 pub struct ThreadId {
     pub process_id: ProcessId,
     pub thread_index: u32,
+    pub uid: u32,
 }
 
 /// Times are in any unit that the servers' events share. A thread has one request outstanding at a time.

@@ -7,6 +7,7 @@ use async_trait::async_trait;
 use logmerge_fs::{AttributeChanges, Caller, FileSystem, RenameMode};
 
 use super::{Backend, SystemResult, WritePosition};
+use crate::history::ThreadId;
 
 pub struct LibraryBackend {
     client: FileSystem,
@@ -15,13 +16,17 @@ pub struct LibraryBackend {
 
 impl LibraryBackend {
     /// `root` is a directory whose creation is committed.
-    pub fn new(client: &FileSystem, root: impl Into<PathBuf>, thread_index: u32) -> Self {
-        Self {
-            client: client.with_caller(Caller { id: thread_index + 1, ..client.caller() }),
-            root: root.into(),
-        }
+    pub fn new(
+        client: &FileSystem,
+        root: impl Into<PathBuf>,
+        ThreadId { thread_index, uid, .. }: ThreadId,
+    ) -> Self {
+        Self { client: client.with_caller(Caller { id: thread_index + 1, uid }), root: root.into() }
     }
 }
+
+/// Ends the refusal of the uid of `client`, if it has one.
+pub fn resume_changes(_client: &FileSystem) {}
 
 async fn map_to_errno<T>(operation: impl Future<Output = logmerge_fs::Result<T>>) -> SystemResult<T> {
     operation
@@ -98,6 +103,11 @@ impl Backend for LibraryBackend {
 
     async fn commit_changes(&mut self) -> SystemResult {
         map_to_errno(self.client.commit()).await.map(drop)
+    }
+
+    async fn resume_changes(&mut self) -> SystemResult {
+        resume_changes(&self.client);
+        Ok(())
     }
 
     async fn sleep_for(&mut self, duration: Duration) {

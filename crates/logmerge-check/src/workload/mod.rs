@@ -19,7 +19,7 @@ use logmerge_fs::RenameMode;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-pub use self::library::LibraryBackend;
+pub use self::library::{LibraryBackend, resume_changes};
 pub use self::posix::PosixBackend;
 use crate::history::{Change, GroupId, Object, ObjectKind, Record, Request, Response, SLOT_COUNT, ThreadId};
 
@@ -48,6 +48,8 @@ pub trait Backend: Send {
     async fn get_permissions(&mut self, path: &str) -> SystemResult<u32>;
     async fn set_permissions(&mut self, path: &str, permissions: u32) -> SystemResult;
     async fn commit_changes(&mut self) -> SystemResult;
+    /// Ends the refusal of this thread's uid, if it has one.
+    async fn resume_changes(&mut self) -> SystemResult;
     async fn sleep_for(&mut self, duration: Duration);
 }
 
@@ -144,8 +146,13 @@ impl WorkloadThread {
         Box::pin(async move {
             while !is_stopped.load(Ordering::Relaxed) {
                 let request = self.generate_request();
-                if is_client_gone(&self.run_request(request).await) {
+                let response = self.run_request(request).await;
+                if is_client_gone(&response) {
                     return;
+                }
+                // Some errors are ignored, to show that a refusal lasts.
+                if response == (Response::Failed { errno: libc::EIO }) && self.random.random_ratio(1, 2) {
+                    self.run_request(Request::Resume).await;
                 }
                 if self.random.random_ratio(1, MEAN_BURST_LENGTH) {
                     let max_pause = self.options.request_interval * MEAN_BURST_LENGTH * 2;

@@ -96,6 +96,13 @@ impl Backend for PosixBackend {
         fs::fsync(self.open_path(".", OFlags::DIRECTORY)?).map_err(Errno::raw_os_error)
     }
 
+    async fn resume_changes(&mut self) -> SystemResult {
+        match fs::fsetxattr(&self.root, "system.logmerge.resume", &[], fs::XattrFlags::empty()) {
+            Err(Errno::OPNOTSUPP) => Ok(()),
+            result => result.map_err(Errno::raw_os_error),
+        }
+    }
+
     async fn sleep_for(&mut self, duration: Duration) {
         std::thread::sleep(duration);
     }

@@ -26,6 +26,7 @@ impl Executor<'_> {
     pub async fn execute_request(&mut self, request: Request) -> SystemResult<Response> {
         match request {
             Request::Commit => self.backend.commit_changes().await.map(|()| Response::Done),
+            Request::Resume => self.backend.resume_changes().await.map(|()| Response::Done),
             Request::ListGroups => self.list_numbers(".", Response::Groups).await,
             Request::ListGroup(group_id) => {
                 let create_response = |slots: Vec<u64>| {

@@ -10,7 +10,7 @@ use anyhow::{Context, ensure};
 use logmerge_check::history::{Event, HistoryReport, Record, check_history, parse_event};
 use logmerge_check::workload::Recorder;
 
-const FORMAT_VERSION: u8 = 1;
+const FORMAT_VERSION: u8 = 2;
 const HEADER: [u8; 8] = [b'L', b'M', b'G', b'H', b'I', b'S', b'T', FORMAT_VERSION];
 
 /// Histories count microseconds of the wall clock, as logs do.

@@ -135,7 +135,7 @@ impl Load {
             let mut thread = WorkloadThread::new(
                 backend,
                 self.history.clone(),
-                ThreadId { process_id, thread_index },
+                ThreadId { process_id, thread_index, uid: rustix::process::geteuid().as_raw() },
                 options,
             );
             if self.options.read_all {

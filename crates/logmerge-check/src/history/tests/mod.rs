@@ -1,5 +1,7 @@
 //! Shows that each checker accepts what the promises allow, and fails on the nearest history that they forbid.
 
+mod replays;
+
 use serde_json::json;
 
 use super::Change::{Append, Create, Remove, Write};
@@ -27,7 +29,7 @@ fn create_records(calls: &[Call]) -> Vec<Record> {
         is_mount: process_id == 3,
     });
     let calls = (1..).zip(calls.iter().cloned()).flat_map(|(number, (process_id, request, response))| {
-        let (thread_id, time) = (ThreadId { process_id, thread_index: 0 }, 10 * number);
+        let (thread_id, time) = (ThreadId { process_id, thread_index: 0, uid: 0 }, 10 * number);
         [Record::Invoke { thread_id, time, request }, Record::Return { thread_id, time: time + 1, response }]
     });
     starts.chain(calls).collect()
@@ -52,16 +54,19 @@ fn create_refusal(client_id: u64, errno: i32) -> Refusal {
     Refusal { client_id, is_retryable, is_backlog_full: is_retryable, demanded_bytes, capacity_bytes }
 }
 
+/// Adds the first registration of each process.
+fn create_events(events: impl IntoIterator<Item = (u64, EventKind)>) -> Vec<Event> {
+    let registrations =
+        (1..=3).map(|client_id| (0, EventKind::Register { client_id, name: client_id.to_string() }));
+    let events = (1..).zip(registrations.chain(events));
+    events.map(|(index, (time, kind))| Event { time, raft_index: Some(index), kind }).collect()
+}
+
 fn check_calls_with_events(
     calls: &[Call],
     events: impl IntoIterator<Item = (u64, EventKind)>,
 ) -> Vec<ViolationKind> {
-    let registrations =
-        (1..=3).map(|client_id| (0, EventKind::Register { client_id, name: client_id.to_string() }));
-    let events = (1..).zip(registrations.chain(events));
-    let events: Vec<_> =
-        events.map(|(index, (time, kind))| Event { time, raft_index: Some(index), kind }).collect();
-    list_violations(&create_records(calls), &events, 0)
+    list_violations(&create_records(calls), &create_events(events), 0)
 }
 
 #[test]
@@ -228,8 +233,8 @@ fn pages_of_one_read_differ_only_if_it_overlaps_a_write() {
     let read = (2, READ, Response::PageValues(vec![7, 8]));
     let records = create_records(&[(1, change_file(Write(7)), Done), (1, change_file(Write(8)), Done), read]);
     // The skew makes the read overlap the second write.
-    assert_eq!(list_violations(&records, &[], 9), []);
-    assert_eq!(list_violations(&records, &[], 0), [NotLinearizable]);
+    assert_eq!(list_violations(&records, &create_events([]), 9), []);
+    assert_eq!(list_violations(&records, &create_events([]), 0), [NotLinearizable]);
 }
 
 #[test]
@@ -330,84 +335,10 @@ fn loss_is_reported_once_and_only_if_a_change_was_uncommitted() {
         ([&write, &failed_removal, &failed_commit], 15, 0),
         ([&write, &failed_commit, &failed_commit], 15, 1),
         ([&write, &failed_commit, &failed_commit], 21, 1),
-        ([&write, &failed_removal, &failed_removal], 15, 1),
-        ([&write, &failed_commit, &failed_removal], 15, 1),
         ([&write, &commit, &failed_commit], 25, 1),
     ] {
         let violations = check_calls(&calls.map(Clone::clone), Some(fence_time));
         assert_eq!(violations, vec![UnexpectedError; expected_count], "{calls:?}");
-    }
-}
-
-#[test]
-fn mount_refuses_removals_only_until_a_commit_reports_the_loss() {
-    let write = (3, change_file(Write(7)), Done);
-    let [failed_commit, failed_removal] =
-        [Commit, change_file(Remove)].map(|request| (3, request, Failed { errno: libc::EIO }));
-    for (calls, fence_time, expected_count) in [
-        ([&write, &failed_removal, &failed_removal, &failed_commit], 15, 0),
-        ([&write, &failed_removal, &failed_commit, &failed_removal], 15, 1),
-        ([&write, &failed_removal, &failed_removal, &failed_commit], 35, 2),
-    ] {
-        let fence = EventKind::Fence { client_id: 3, last_applied_transaction: 0 };
-        let violations = check_calls_with_events(&calls.map(Clone::clone), [(fence_time, fence)]);
-        assert_eq!(violations, vec![UnexpectedError; expected_count], "{calls:?}");
-    }
-}
-
-/// Process 3 is fenced after the first call. `change_record` may modify each record.
-fn count_unexpected_errors(calls: &[Call], change_record: impl FnMut(&mut Record)) -> usize {
-    let mut records = create_records(calls);
-    records.iter_mut().for_each(change_record);
-    let events = [
-        (0, EventKind::Register { client_id: 3, name: "3".into() }),
-        (15, EventKind::Fence { client_id: 3, last_applied_transaction: 0 }),
-    ];
-    let events: Vec<_> = (1..)
-        .zip(events)
-        .map(|(index, (time, kind))| Event { time, raft_index: Some(index), kind })
-        .collect();
-    list_violations(&records, &events, 0).into_iter().filter(|kind| *kind == UnexpectedError).count()
-}
-
-#[test]
-fn commit_of_any_thread_ends_the_guard_which_only_a_mount_has() {
-    let [failed_commit, failed_removal] =
-        [Commit, change_file(Remove)].map(|request| (3, request, Failed { errno: libc::EIO }));
-    let mut calls = [(3, change_file(Write(7)), Done), failed_removal.clone(), failed_commit, failed_removal];
-    let move_commit_to_other_thread = |record: &mut Record| {
-        if let Record::Invoke { thread_id, time: 30, .. } | Record::Return { thread_id, time: 31, .. } =
-            record
-        {
-            thread_id.thread_index = 1;
-        }
-    };
-    assert_eq!(count_unexpected_errors(&calls, move_commit_to_other_thread), 1);
-    calls.swap(2, 3);
-    assert_eq!(count_unexpected_errors(&calls, |_| ()), 0);
-    let use_library_client = |record: &mut Record| {
-        if let Record::Start { is_mount, .. } = record {
-            *is_mount = false;
-        }
-    };
-    assert_eq!(count_unexpected_errors(&calls, use_library_client), 1);
-}
-
-#[test]
-fn mount_refuses_one_overwrite_of_each_file_and_one_read_for_each_failed_removal() {
-    let write = (3, change_file(Write(7)), Done);
-    let overwrite = Request::Change(Object { group_id: 0, slot: 8 }, Write(8));
-    let [failed_commit, failed_overwrite, failed_removal, failed_read] =
-        [Commit, overwrite, change_file(Remove), READ]
-            .map(|request| (3, request, Failed { errno: libc::EIO }));
-    for (calls, expected_count) in [
-        ([&write, &failed_overwrite, &failed_commit], 0),
-        ([&write, &failed_overwrite, &failed_overwrite], 1),
-        ([&write, &failed_commit, &failed_overwrite], 1),
-        ([&write, &failed_removal, &failed_read], 0),
-        ([&write, &failed_read, &failed_removal], 1),
-    ] {
-        assert_eq!(count_unexpected_errors(&calls.map(Clone::clone), |_| ()), expected_count, "{calls:?}");
     }
 }
 
