@@ -100,6 +100,15 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             partition.client_name.escape_debug()
         )
     }));
+    problems.extend(status.refusals.iter().map(|refusal| {
+        format!(
+            "Client {} ({}) refuses the changes of uid {}. {}",
+            refusal.client_id,
+            refusal.client_name.escape_debug(),
+            refusal.uid,
+            refusal.reason.describe_remedy()
+        )
+    }));
     problems.extend(status.refused_peers.iter().map(|RefusedPeer { role, host, reason }| {
         format!("The leader has refused a {role} on {host}: {reason}. {REFUSAL_ADVICE}")
     }));

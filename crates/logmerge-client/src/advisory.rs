@@ -1,4 +1,6 @@
 //! `flock` and `fcntl` locks. The leader decides; the client keeps a copy of its locks for its next report.
+//!
+//! The copy survives a fence. The report of the next registration reclaims it, and the answer lists the locks that are lost.
 
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, RequestId, ServerAdvisoryMessage,
@@ -81,6 +83,10 @@ impl State {
     /// confirmation that waits for the caller's close.
     fn cancel_lock_attempt(&mut self, LockAttempt { request_id, lock, replaced, .. }: LockAttempt) {
         self.remove_request(request_id);
+        // `retained` could restore a lost lock at the leader.
+        if self.fenced_client_id.is_some() {
+            return;
+        }
         for request in self.stream.iter().flat_map(|stream| stream.requests.values()) {
             // The leader applies these first, and `retained` must not restore their locks.
             if let PendingRequest::Advisory(action @ AdvisoryAction::Unlock, unlocked, _) = request
@@ -124,6 +130,21 @@ impl State {
                     .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
                 self.signals.confirmation_requested.notify_one();
             }
+        }
+    }
+}
+
+impl Shared {
+    /// Applies the answer to a report. Call it before the lease is renewed.
+    pub fn finish_lock_reclaim(&self, lost_locks: &[AdvisoryLock]) {
+        if let Some(listener) = self.get_listener().filter(|_| !lost_locks.is_empty()) {
+            listener.handle_lost_locks(lost_locks);
+        }
+        let mut state = self.state.lock();
+        state.fenced_client_id = None;
+        for lock in lost_locks {
+            state.advisory_locks.apply_action(AdvisoryAction::Unlock, *lock);
+            state.process.lost_lock_uids.insert(lock.uid);
         }
     }
 }
@@ -196,6 +217,9 @@ impl Client {
     ) -> Result<AttemptGuard<'_>, ClientError> {
         self.shared.state.lock().check_lock_limit(AdvisoryAction::Lock, lock)?;
         let try_send = |state: &mut State| {
+            if state.fenced_client_id.is_some() {
+                return None;
+            }
             if let Some(other) =
                 state.lock_attempts.iter_mut().find(|other| other.lock.overlaps_with_same_owner(&lock))
             {

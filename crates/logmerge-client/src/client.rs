@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use logmerge_btree::NodeReader;
 use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
-use logmerge_rpc::messages::{ClientLockMessage, ClientMessage};
+use logmerge_rpc::messages::{ClientLockMessage, ClientMessage, MAX_REPORTED_REFUSALS, Refusal};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::Settings;
 use logmerge_store::BlockClient;
@@ -161,6 +161,14 @@ impl Client {
     /// Whether a replacement of the credentials may cut this client off. A change should then be committed before it is acknowledged.
     pub fn is_rotation_pending(&self) -> bool {
         self.shared.state.read().process.rotation.is_some()
+    }
+
+    /// Sets the refusals that the cluster's status lists for this client.
+    pub fn report_refusals(&self, mut refusals: Vec<Refusal>) {
+        refusals.truncate(MAX_REPORTED_REFUSALS);
+        let mut state = self.shared.state.lock();
+        state.process.refusals = refusals.clone();
+        state.send(ClientMessage::SetRefusals(refusals));
     }
 
     /// Returns `None` while the client rejoins after a fence.

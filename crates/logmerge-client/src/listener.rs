@@ -20,7 +20,10 @@ pub trait ClientListener: Send + Sync {
 
     /// Called before any operation runs under the new client id. Every pending
     /// [`TransactionHandle`](crate::TransactionHandle) is already `Lost`.
-    fn handle_fence(&self, lost_advisory_locks: Vec<crate::AdvisoryLock>);
+    fn handle_fence(&self);
+
+    /// Called after a fence, before any operation runs, with the advisory locks that this client could not reclaim.
+    fn handle_lost_locks(&self, _locks: &[crate::AdvisoryLock]) {}
 
     /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap.
     async fn sweep_orphans(&self);

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 
 use logmerge_client::{AdvisoryLock, Client, ClientListener};
 use logmerge_format::InodeNumber;
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_runtime::HashMap;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
@@ -13,7 +13,8 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::error::ensure;
 use crate::file::FileDescription;
-use crate::losses::{CallerProcess, HandleStatus, LossTracker, build_lost_lock_error};
+use crate::handle_status::HandleStatus;
+use crate::refusals::Refusals;
 use crate::{File, FileSystem, MAX_FILE_BYTES, Result};
 
 /// Locks of one owner replace each other and never conflict. The number is unique within a client. The two
@@ -47,11 +48,11 @@ impl FileLock {
         Self { owner, process_id: 0, first_byte: 0, last_byte: MAX_FILE_BYTES, is_exclusive }
     }
 
-    fn to_message(self, inode: InodeNumber) -> AdvisoryLock {
+    fn to_message(self, inode: InodeNumber, uid: u32) -> AdvisoryLock {
         let Self { process_id, first_byte, last_byte, is_exclusive, .. } = self;
         let (LockOwner::Flock(owner) | LockOwner::Posix(owner)) = self.owner;
         let is_flock = matches!(self.owner, LockOwner::Flock(_));
-        AdvisoryLock { inode, is_flock, owner, process_id, first_byte, last_byte, is_exclusive }
+        AdvisoryLock { inode, is_flock, owner, process_id, uid, first_byte, last_byte, is_exclusive }
     }
 
     fn from_message(lock: AdvisoryLock) -> Self {
@@ -61,20 +62,11 @@ impl FileLock {
     }
 }
 
-/// The result of [`Kernel::find_lost_descriptor`](crate::Kernel::find_lost_descriptor).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum LostDescriptor {
-    /// Neither the caller nor an ancestor has one, or a process between them has locked the file again.
-    Absent,
-    /// The caller's process has one.
-    InCaller,
-    /// An ancestor of that process has one.
-    InAncestor,
-}
-
 /// An owner that has requested a lock through an open file.
 struct LockHolder {
     owner: LockOwner,
+    /// Of its last request.
+    process_id: u32,
     handle: Arc<HandleStatus>,
     /// A descriptor of the file has been closed, and may have been the last.
     has_closed_descriptor: bool,
@@ -95,8 +87,6 @@ impl LockRelease {
 /// Entries end with their open file at the latest.
 pub(crate) struct LockHolders {
     by_inode: RwLock<HashMap<InodeNumber, Vec<LockHolder>>>,
-    /// The inodes that may have a handle that lost a lock. Locked after `by_inode`.
-    lost_lock_inodes: Mutex<HashSet<InodeNumber>>,
     /// Each is cancelled when its [`LockRelease`] ends.
     release_tokens: Mutex<Vec<CancellationToken>>,
     release_tasks: Mutex<JoinSet<()>>,
@@ -107,39 +97,22 @@ impl LockHolders {
     pub fn new() -> Self {
         Self {
             by_inode: RwLock::default(),
-            lost_lock_inodes: Mutex::default(),
             release_tokens: Mutex::default(),
             release_tasks: Mutex::default(),
             runtime: Handle::current(),
         }
     }
 
-    pub fn fail_handles(&self, lost_locks: &[AdvisoryLock], losses: &LossTracker) {
+    /// Fails the handles of `lost_locks`, and starts their refusals. A lock without a holder is already being released.
+    pub fn record_lost_locks(&self, lost_locks: &[AdvisoryLock], refusals: &Refusals) {
         let by_inode = self.by_inode.read();
-        for lock in lost_locks {
+        let fail_handles = |lock: &AdvisoryLock| {
             let owner = FileLock::from_message(*lock).owner;
-            let holders = by_inode.get(&lock.inode).into_iter().flatten();
-            holders
-                .filter(|holder| holder.owner == owner)
-                .for_each(|holder| losses.record_lost_lock(&holder.handle, *lock));
-            self.lost_lock_inodes.lock().insert(lock.inode);
-        }
-    }
-
-    /// The inodes with an open handle that lost a lock.
-    pub fn list_inodes_with_lost_lock(&self) -> Vec<InodeNumber> {
-        let (by_inode, mut inodes) = (self.by_inode.read(), self.lost_lock_inodes.lock());
-        inodes.retain(|inode| {
-            by_inode.get(inode).into_iter().flatten().any(|holder| holder.handle.has_lost_lock())
-        });
-        inodes.iter().copied().collect()
-    }
-
-    /// It must do so for every handle that lost one, since any of them may be that of the caller's ancestor.
-    fn replaces_lost_lock(&self, lock: &AdvisoryLock) -> bool {
-        let by_inode = self.by_inode.read();
-        let handles = by_inode.get(&lock.inode).into_iter().flatten().map(|holder| &holder.handle);
-        handles.filter(|handle| handle.has_lost_lock()).all(|handle| handle.is_lost_lock_replaced_by(lock))
+            let holders =
+                by_inode.get(&lock.inode).into_iter().flatten().filter(|holder| holder.owner == owner);
+            holders.inspect(|holder| holder.handle.mark_failed()).count() > 0
+        };
+        refusals.add_lost_locks(&Vec::from_iter(lost_locks.iter().copied().filter(fail_handles)));
     }
 
     pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
@@ -164,7 +137,7 @@ impl LockHolders {
         tokens.retain(|token| !token.is_cancelled());
         tokens.push(token.clone());
         LockRelease {
-            lock: FileLock::for_whole_file(owner, false).to_message(inode),
+            lock: FileLock::for_whole_file(owner, false).to_message(inode, 0),
             _completion_guard: token.drop_guard(),
         }
     }
@@ -173,6 +146,7 @@ impl LockHolders {
     fn remove_holders(
         &self,
         inode: InodeNumber,
+        refusals: &Refusals,
         is_match: impl Fn(&mut LockHolder) -> bool,
     ) -> Vec<LockRelease> {
         if !self.by_inode.read().contains_key(&inode) {
@@ -181,11 +155,12 @@ impl LockHolders {
         let mut by_inode = self.by_inode.write();
         let Some(holders) = by_inode.get_mut(&inode) else { return Vec::new() };
         let removed = holders.extract_if(.., |holder| is_match(holder));
-        let locks = removed.map(|holder| self.start_release(inode, holder.owner)).collect();
+        let releases = Vec::from_iter(removed.map(|holder| self.start_release(inode, holder.owner)));
+        releases.iter().for_each(|release| refusals.remove_lost_locks(release.lock));
         if holders.is_empty() {
             by_inode.remove(&inode);
         }
-        locks
+        releases
     }
 }
 
@@ -206,18 +181,19 @@ impl FileDescription {
         }
     }
 
-    fn register_holder(&self, owner: LockOwner) {
+    fn register_holder(&self, FileLock { owner, process_id, .. }: FileLock) {
         let mut by_inode = self.shared.lock_holders.by_inode.write();
-        let holders = by_inode.entry(self.inode).or_default();
-        if !holders.iter().any(|holder| holder.owner == owner && Arc::ptr_eq(&holder.handle, &self.status)) {
-            holders.push(LockHolder { owner, handle: self.status.clone(), has_closed_descriptor: false });
+        let (holders, handle) = (by_inode.entry(self.inode).or_default(), self.status.clone());
+        match holders.iter_mut().find(|holder| holder.owner == owner && Arc::ptr_eq(&holder.handle, &handle))
+        {
+            Some(holder) => holder.process_id = process_id,
+            None => holders.push(LockHolder { owner, process_id, handle, has_closed_descriptor: false }),
         }
     }
 
     fn remove_holders(&self) -> Vec<LockRelease> {
-        self.shared
-            .lock_holders
-            .remove_holders(self.inode, |holder| Arc::ptr_eq(&holder.handle, &self.status))
+        let is_of_handle = |holder: &mut LockHolder| Arc::ptr_eq(&holder.handle, &self.status);
+        self.shared.lock_holders.remove_holders(self.inode, &self.shared.refusals, is_of_handle)
     }
 
     pub fn release_locks_in_background(&self) {
@@ -229,7 +205,7 @@ impl FileDescription {
             let client = self.shared.client.clone();
             let mut tasks = self.shared.lock_holders.release_tasks.lock();
             while tasks.try_join_next().is_some() {}
-            // A release fails only if the client is closed or fenced, which also ends the lock.
+            // A release fails only if the client is closed, which also ends the lock.
             let release = async move { drop(release.send(&client).await) };
             tasks.spawn_on(release, &self.shared.lock_holders.runtime);
         }
@@ -237,62 +213,17 @@ impl FileDescription {
 }
 
 impl FileSystem {
-    /// Whether the caller's process has requested an `fcntl` lock on a file that it has not closed since.
-    pub fn is_posix_lock_user(&self) -> bool {
-        let by_inode = &self.shared.lock_holders.by_inode;
-        if by_inode.read().is_empty() {
-            return false;
-        }
-        let Some(process) = self.get_caller_process() else { return false };
-        by_inode.read().values().flatten().any(|holder| {
-            matches!(holder.owner, LockOwner::Posix(_)) && holder.handle.has_locking_process(process.id)
-        })
-    }
-
-    /// Call it before the caller becomes a [page writer](File::allow_page_writes) of `inode`. Fails with `EIO` if its process or an
-    /// ancestor has a descriptor that lost a lock, and other processes may have mapped `inode`: their writebacks would be refused.
-    pub async fn check_new_page_writer(&self, inode: InodeNumber) -> Result<()> {
-        if self.fence_count() == 0 || !self.shared.page_writers.may_be_mapped(inode) {
-            return Ok(());
-        }
-        let locked_inodes = self.shared.lock_holders.list_inodes_with_lost_lock();
-        let is_new_process = |process: CallerProcess| {
-            !self.shared.page_writers.list_process_ids(&[inode]).contains(&process.id)
-        };
-        // The caller must be able to open a file in order to lock it again.
-        if !locked_inodes.is_empty()
-            && !locked_inodes.contains(&inode)
-            && self.get_caller_process().is_some_and(is_new_process)
-            && let Some(kernel) = self.shared.get_kernel()
-            && kernel.find_lost_descriptor(self.caller.id, locked_inodes).await != LostDescriptor::Absent
-        {
-            return Err(build_lost_lock_error(self.caller.id));
-        }
-        Ok(())
-    }
-
-    /// Fails if the process that is changing `inodes` has a descriptor that lost a lock. A writeback also fails for an ancestor's.
-    pub(crate) async fn check_no_lost_descriptor(&self, inodes: &[InodeNumber]) -> Result<LostDescriptor> {
-        let Some(kernel) = self.shared.get_kernel() else { return Ok(LostDescriptor::Absent) };
-        let caller_ids = match self.caller.id {
-            // A writeback has no caller.
-            0 => self.shared.page_writers.list_process_ids(inodes),
-            id => [id].into(),
-        };
-        for caller_id in caller_ids {
-            let locked_inodes = self.shared.lock_holders.list_inodes_with_lost_lock();
-            match kernel.clone().find_lost_descriptor(caller_id, locked_inodes).await {
-                LostDescriptor::Absent => {}
-                LostDescriptor::InAncestor if self.caller.id != 0 => return Ok(LostDescriptor::InAncestor),
-                _ => return Err(build_lost_lock_error(caller_id)),
-            }
-        }
-        Ok(LostDescriptor::Absent)
+    /// The [`FileLock::process_id`] of each owner that has requested an `fcntl` lock on a file that it has not closed since.
+    pub fn list_posix_lock_requesters(&self) -> Vec<u32> {
+        let by_inode = self.shared.lock_holders.by_inode.read();
+        let holders =
+            by_inode.values().flatten().filter(|holder| matches!(holder.owner, LockOwner::Posix(_)));
+        holders.map(|holder| holder.process_id).collect()
     }
 }
 
 /// Registers a lock holder when it is dropped.
-struct RegistrationGuard<'a>(&'a FileDescription, LockOwner);
+struct RegistrationGuard<'a>(&'a FileDescription, FileLock);
 
 impl Drop for RegistrationGuard<'_> {
     fn drop(&mut self) {
@@ -310,42 +241,15 @@ impl Drop for ReleaseGuard<'_> {
 }
 
 impl File {
-    /// Whether a fence has ended a lock that was acquired through this handle.
-    pub fn has_lost_lock(&self) -> bool {
-        self.description.status.has_lost_lock()
-    }
-
-    /// Whether any open handle of this file has [lost a lock](Self::has_lost_lock).
-    pub fn has_handle_with_lost_lock(&self) -> bool {
-        self.to_file_system().fence_count() > 0
-            && self.description.shared.lock_holders.list_inodes_with_lost_lock().contains(&self.inode())
-    }
-
-    /// Whether this handle has been granted a lock since the last fence that overlaps a lost lock of each handle that has one, and is
-    /// at least as strong.
-    pub fn has_new_lock_grant(&self) -> bool {
-        self.description.status.get_grant_fence_count() == Some(self.to_file_system().fence_count())
-    }
-
-    /// Makes the changes of the caller's process fail until it calls [`close_descriptor`](Self::close_descriptor), because it has a
-    /// descriptor of this handle, which lost a lock.
-    pub fn record_lost_lock_holder(&self) {
-        if let Some(process) = self.to_file_system().get_caller_process() {
-            self.description.shared.losses.record_lost_lock_holder(process, &self.description.status);
-        }
-    }
-
     fn build_lock_request(&self, lock: FileLock) -> Result<AdvisoryLock> {
-        if let Some(process) = self.to_file_system().get_caller_process() {
-            self.description.status.record_locking_process(process.id);
-        }
+        self.description.status.record_lock_request();
         self.check_usable()?;
         self.validate_lock(lock)
     }
 
     fn validate_lock(&self, lock: FileLock) -> Result<AdvisoryLock> {
         ensure(lock.first_byte <= lock.last_byte && lock.last_byte <= MAX_FILE_BYTES, libc::EINVAL)?;
-        Ok(lock.to_message(self.inode()))
+        Ok(lock.to_message(self.inode(), self.to_file_system().caller.uid))
     }
 
     /// Like `check_usable`, and also fails if a fence has lost the file or let another client delete it.
@@ -398,41 +302,30 @@ impl File {
     ) -> Result<bool> {
         self.check_after_fence().await?;
         self.description.wait_for_previous_owner(lock.owner).await;
-        self.description.register_holder(lock.owner);
-        let _guard = RegistrationGuard(&self.description, lock.owner);
+        self.description.register_holder(lock);
+        let _guard = RegistrationGuard(&self.description, lock);
         let is_acquired = acquire.await?;
         // The request is repeated after a fence, which may have ended a lock that it was to upgrade.
         let result = self.check_after_fence().await;
         if is_acquired && result.is_err() {
-            self.description.shared.client.release_advisory_lock(lock.to_message(self.inode())).await?;
-        }
-        let fence_count = self.to_file_system().fence_count();
-        if is_acquired
-            && result.is_ok()
-            && fence_count > 0
-            && self.description.shared.lock_holders.replaces_lost_lock(&lock.to_message(self.inode()))
-        {
-            self.description.status.record_lock_grant(fence_count);
+            self.description.shared.client.release_advisory_lock(self.validate_lock(lock)?).await?;
         }
         result.map(|()| is_acquired)
     }
 
-    /// `F_UNLCK`: releases the byte range of `lock`.
+    /// `F_UNLCK`: releases the byte range of `lock`. It does so even if the handle has failed, and then returns that error.
     pub async fn unlock(&self, lock: FileLock) -> Result<()> {
-        // A handle that has failed in a refused writeback still has its locks.
-        let may_have_valid_lock = self.check_usable().is_err() && !self.has_lost_lock();
-        let request =
-            if may_have_valid_lock { self.validate_lock(lock) } else { self.build_lock_request(lock) };
-        self.description.shared.client.release_advisory_lock(request?).await?;
+        let request = self.validate_lock(lock)?;
+        self.description.shared.client.release_advisory_lock(request).await?;
+        self.description.shared.refusals.remove_lost_locks(request);
         self.check_usable()
     }
 
     /// `close`: releases every lock of `owner` on this inode, through whichever handle it was acquired. If the future is
     /// dropped after its first poll, the release continues in the background.
     pub async fn close_descriptor(&self, owner: LockOwner) -> Result<()> {
-        let holders = &self.description.shared.lock_holders;
-        self.description.shared.losses.record_close(&self.to_file_system(), &self.description.status);
-        let releases = holders.remove_holders(self.inode(), |holder| {
+        let shared = &self.description.shared;
+        let releases = shared.lock_holders.remove_holders(self.inode(), &shared.refusals, |holder| {
             holder.has_closed_descriptor |= Arc::ptr_eq(&holder.handle, &self.description.status);
             holder.owner == owner
         });

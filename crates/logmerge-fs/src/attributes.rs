@@ -9,8 +9,8 @@ use logmerge_format::{InodeNumber, InodeValue, Key, Timestamp};
 
 use crate::chunks::compute_end;
 use crate::error::ensure;
+use crate::handle_status::HandleStatus;
 use crate::inode::{Entry, Inode, read_symlink_target};
-use crate::losses::HandleStatus;
 use crate::orphans::{Cleanup, reclaim_inode};
 use crate::types::PERMISSION_MASK;
 use crate::{AttributeChanges, Attributes, FileSystem, FileType, Result, TimeChange};
@@ -58,7 +58,6 @@ impl FileSystem {
     /// Returns the target of the symlink `inode`.
     pub async fn read_link(&self, inode: InodeNumber) -> Result<PathBuf> {
         let target = self.run(|operation| read_symlink_target(operation, inode)).await?;
-        self.record_input(inode)?;
         Ok(OsString::from_vec(target.into()).into())
     }
 
@@ -80,6 +79,7 @@ impl FileSystem {
         modify: impl Fn(&mut Operation<'_>, &mut Inode) -> Result<T>,
     ) -> Result<T> {
         let try_modify = |operation: &mut Operation<'_>| {
+            self.shared.refusals.check_inode(number)?;
             let mut inode = match handle {
                 Some(handle) => Inode::load_open(operation, number, LockMode::Exclusive, handle)?,
                 None => Inode::load(operation, number, LockMode::Exclusive)?,
@@ -145,9 +145,6 @@ impl Inode {
 
         if let Some(size_bytes) = changes.size_bytes {
             self.check_regular()?;
-            if size_bytes < self.value.size_bytes {
-                caller.shared.losses.check_overwrite(caller, self)?;
-            }
             if size_bytes <= self.value.size_bytes {
                 operation.use_delete_credit();
             }

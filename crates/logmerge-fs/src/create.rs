@@ -24,7 +24,6 @@ impl File {
         let file = Self::new(file_system, inode);
         if let Some(transaction) = creation {
             file.description.status.record_change(transaction);
-            file_system.shared.losses.record_new_file(inode);
         }
         file
     }
@@ -180,22 +179,16 @@ impl FileSystem {
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
             ensure(!inode.is_directory(), libc::EPERM)?;
             ensure(inode.value.link_count > 0 || inode.has_flag(InodeValue::LINKABLE), libc::ENOENT)?;
-            if self.shared.losses.is_link_guarded(self, inode.number) {
-                return Ok(None);
-            }
             inode.value.link_count =
                 inode.value.link_count.checked_add(1).ok_or(Error::from_errno(libc::EMLINK))?;
             inode.value.flags &= !InodeValue::LINKABLE;
             inode.update_ctime(operation);
             inode.store(operation)?;
             inode.to_entry().store(operation, &key)?;
-            Ok(Some((inode.to_attributes(), operation.get_transaction())))
+            Ok(inode.to_attributes())
         };
-        let linked = self.run_change(&[parent, inode], link).await?;
-        let (attributes, transaction) =
-            linked.ok_or_else(|| self.shared.losses.report_guarded_link(self, inode))?;
-        self.shared.losses.record_rename(&transaction, [inode; 2]);
-        Ok(attributes)
+        self.shared.losses.report_failed_writeback(inode)?;
+        self.run_change(&[parent, inode], link).await
     }
 
     async fn create_node(

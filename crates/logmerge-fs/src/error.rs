@@ -17,7 +17,8 @@ pub enum ErrorKind {
     /// The merge backlog is at its hard limit. Nothing has changed; retry later. A call that has
     /// already had an effect, such as a write of several parts, waits instead.
     BacklogFull,
-    /// A fence discarded a change or an advisory lock. Reopen the file and repeat the work.
+    /// A fence discarded a change or an advisory lock. Reopen the file, [resume](crate::FileSystem::resume) and
+    /// repeat the work.
     Fenced,
     /// Stored data is invalid or is missing on every replica. Run `fsck`.
     Corruption,

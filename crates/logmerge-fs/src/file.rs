@@ -11,8 +11,8 @@ use logmerge_format::{InodeNumber, Sequence};
 use crate::chunks::{CHUNK_BATCH_COUNT, CHUNK_SIZE, compute_end};
 use crate::error::ensure;
 use crate::file_system::Shared;
+use crate::handle_status::HandleStatus;
 use crate::inode::Inode;
-use crate::losses::HandleStatus;
 use crate::{AttributeChanges, Attributes, Caller, Error, ErrorKind, FileSystem, Result};
 
 /// The longest read, write or append that is one atomic operation. Longer ones are split.
@@ -137,9 +137,6 @@ impl Inode {
         caller: &FileSystem,
         clear_setid: bool,
     ) -> Result<()> {
-        if offset < self.value.size_bytes {
-            caller.shared.losses.check_overwrite(caller, self)?;
-        }
         self.write_range(operation, offset, data)?;
         self.remove_privileges(operation, caller, clear_setid)?;
         self.update_mtime_and_ctime(operation);
@@ -228,12 +225,28 @@ impl File {
 
     /// One atomic read of up to [`MAX_ATOMIC_BYTES`] under a lock of `mode`, without copying.
     pub async fn read_slices(&self, offset: u64, length: usize, mode: LockMode) -> Result<Vec<Bytes>> {
+        self.read_slices_if(offset, length, mode, || {
+            self.description.shared.refusals.check_inode(self.inode())
+        })
+        .await
+    }
+
+    /// Fails if `precondition` fails under the file's lock.
+    pub(crate) async fn read_slices_if(
+        &self,
+        offset: u64,
+        length: usize,
+        mode: LockMode,
+        precondition: impl Fn() -> Result<()>,
+    ) -> Result<Vec<Bytes>> {
         let end = offset.saturating_add(length.min(MAX_ATOMIC_BYTES) as u64);
         let read = |operation: &mut Operation<'_>| {
-            Inode::load_open(operation, self.inode(), mode, &self.description.status)?
-                .read_range(operation, offset..end)
+            let inode = Inode::load_open(operation, self.inode(), mode, &self.description.status)?;
+            precondition()?;
+            inode.read_range(operation, offset..end)
         };
-        self.description.shared.client.run(read).await
+        let shared = &self.description.shared;
+        shared.retry_after_closes(|| shared.client.run(read)).await
     }
 
     /// The size in bytes.
@@ -363,7 +376,6 @@ impl File {
             let zero_batch = |operation: &mut Operation<'_>, inode: &mut Inode| {
                 operation.use_delete_credit();
                 let caller = self.to_file_system();
-                caller.shared.losses.check_overwrite(&caller, inode)?;
                 inode.update_mtime_and_ctime(operation);
                 inode.remove_privileges(operation, &caller, caller.must_allocation_clear_setid(inode))?;
                 inode.zero_range(operation, start..end)

@@ -1,7 +1,6 @@
 //! The client's life cycle: connect, commit, close, and the callbacks of the layer below.
 
 use std::collections::BTreeSet;
-use std::ops::ControlFlow;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock, Weak};
@@ -10,7 +9,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use logmerge_client::{
     AdvisoryLock, BacklogPolicy, Client, ClientListener, ClientOptions, InodeEvent, LockMode, Operation,
-    TransactionStatus,
+    TransactionHandle, TransactionStatus,
 };
 use logmerge_format::{InodeNumber, Sequence};
 use logmerge_rpc::messages::{ServerRequest, ServerResponse, SpaceStatus};
@@ -18,13 +17,14 @@ use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::{ClusterConfig, Environment};
 use parking_lot::Mutex;
 
-use crate::advisory::{LockHolders, LostDescriptor};
+use crate::advisory::LockHolders;
 use crate::inode::Inode;
-use crate::losses::{CallerProcess, LossTracker, Removal};
+use crate::losses::LossTracker;
 use crate::orphans::Orphans;
 use crate::pages::PageWriters;
 use crate::pins::FencedOpens;
-use crate::{Error, FileType, Owner, Result};
+use crate::refusals::Refusals;
+use crate::{Error, ErrorKind, FileType, Owner, RefusalReason, Result};
 
 /// The options of [`FileSystem::connect`].
 #[derive(Clone, Debug)]
@@ -51,11 +51,12 @@ impl Options {
 }
 
 /// On whose behalf a [`FileSystem`] value acts. See [`FileSystem::with_caller`].
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Caller {
     /// Any number that identifies a thread or task. Lost changes are reported once to each caller that made one.
     pub id: u32,
-    /// Unless 0, the caller removes a name from a sticky directory only if it owns the directory or the file.
+    /// Unless 0, the caller removes a name from a sticky directory only if it owns the directory or the file. After a fence,
+    /// changes are [refused](FileSystem::list_refusals) by uid.
     pub uid: u32,
 }
 
@@ -81,23 +82,6 @@ pub trait Kernel: Send + Sync {
 
     /// Returns when the kernel's copies of the inodes in use reflect `event`. Calls can overlap.
     async fn handle_inode_event(self: Arc<Self>, event: InodeEvent);
-
-    /// The process of the thread `caller_id`, which is making a change.
-    fn get_process_id(&self, caller_id: u32) -> Option<u32>;
-
-    /// The session (`setsid(2)`) of that process. A `syncfs` there reports its lost changes.
-    fn get_session_id(&self, caller_id: u32) -> Option<u32> {
-        self.get_process_id(caller_id)
-    }
-
-    /// Who, for the thread `caller_id`, may have a descriptor of one of `inodes` that [lost a lock](crate::File::has_lost_lock).
-    async fn find_lost_descriptor(
-        self: Arc<Self>,
-        _caller_id: u32,
-        _inodes: Vec<InodeNumber>,
-    ) -> LostDescriptor {
-        LostDescriptor::Absent
-    }
 
     /// Whether programs can use file locks that the library does not see.
     fn has_local_locks(&self) -> bool {
@@ -138,6 +122,7 @@ pub(crate) struct Shared {
     pub client: Client,
     pub default_owner: Owner,
     pub losses: LossTracker,
+    pub refusals: Refusals,
     pub orphans: Orphans,
     fenced_opens: FencedOpens,
     pub lock_holders: LockHolders,
@@ -157,6 +142,7 @@ impl FileSystem {
         let shared = Arc::new(Shared {
             default_owner: options.owner,
             losses: LossTracker::default(),
+            refusals: Refusals::new(client.clone()),
             orphans: Orphans::start(client.clone()),
             fenced_opens: FencedOpens::default(),
             lock_holders: LockHolders::new(),
@@ -231,8 +217,8 @@ impl FileSystem {
 
     /// Makes every completed operation of this client durable, and returns the sequence of the commit.
     ///
-    /// Fails with `EIO`, once, if a fence discarded a change of this [`Caller`] since its previous commit. Tasks
-    /// that share a client and commit independently must each use [`with_caller`](Self::with_caller).
+    /// Fails with `EIO`, once, if a fence discarded a change of this [`Caller`] since its previous commit, or one of its uid
+    /// since the last [`resume`](Self::resume). Tasks that share a client and commit independently must each use [`with_caller`](Self::with_caller).
     pub async fn commit(&self) -> Result<Sequence> {
         self.commit_and_report_loss(None).await
     }
@@ -245,35 +231,18 @@ impl FileSystem {
     /// `syncfs`: like [`commit`](Self::commit), and also fails, once, if anybody's change was lost.
     pub async fn sync_file_system(&self) -> Result<Sequence> {
         let result = self.commit().await;
-        self.shared.losses.report_loss_to_syncfs(self).and(result)
+        self.shared.losses.report_loss_to_syncfs().and(result)
     }
 
     async fn commit_and_report_loss(&self, inode: Option<InodeNumber>) -> Result<Sequence> {
         let result = self.shared.client.commit().await;
-        self.shared.losses.report_loss(self, inode)?;
+        self.shared.losses.report_loss(self.caller, inode)?;
         Ok(result?)
     }
 
     /// Reports the losses that [`sync_inode`](Self::sync_inode) would report, without a commit.
     pub fn report_earlier_losses(&self, inode: InodeNumber) -> Result<()> {
-        self.shared.losses.report_loss(self, Some(inode))
-    }
-
-    /// Declares that the caller may read `inode`. If its [session](Kernel::get_session_id) loses a change, that file is guarded.
-    ///
-    /// Fails with `EIO`, once, if a lost change has failed this process's rename or link of `inode`.
-    pub fn record_input(&self, inode: InodeNumber) -> Result<()> {
-        self.get_caller_process().map_or(Ok(()), |process| self.shared.losses.record_read(process, inode))
-    }
-
-    /// Call it before `directory` is listed. Fails with `EIO`, once, if a lost change has failed this process's rename of it.
-    pub fn check_refused_rename(&self, directory: InodeNumber) -> Result<()> {
-        self.shared.losses.check_directory_open(self, directory)
-    }
-
-    /// Returns each [process](Kernel::get_process_id) with a lost change, and counts its callers' losses as reported.
-    pub fn take_processes_with_losses(&self) -> Vec<u32> {
-        self.shared.losses.take_processes()
+        self.shared.losses.report_loss(self.caller, Some(inode))
     }
 
     /// Returns when no commit has made progress for `timeout`. Use it to limit the wait for [`close`](Self::close).
@@ -300,8 +269,7 @@ impl FileSystem {
         let _ = self.shared.client.commit().await;
         self.shared.orphans.reclaim_tracked(&self.shared.client).await;
         self.shared.client.close().await?;
-        self.shared.losses.report_loss(self, None)?;
-        self.shared.losses.check_losses_reported()
+        self.shared.losses.check_losses_reported(self.caller)
     }
 
     /// `statfs`.
@@ -330,51 +298,45 @@ impl FileSystem {
         self.shared.client.run(body)
     }
 
-    /// Like [`Self::run`], for a change whose loss the next `fsync` of the caller and of `inodes` must report.
+    /// Like [`Self::run`], for a change whose loss the next `fsync` of the caller and of `inodes` must report. Fails if the
+    /// caller's uid is refused.
     pub(crate) async fn run_change<T>(
         &self,
         inodes: &[InodeNumber],
         mut body: impl FnMut(&mut Operation<'_>) -> Result<T>,
     ) -> Result<T> {
-        let (mut checked_fence_count, mut descendant_guard) = (0, None);
-        let (output, transaction) = loop {
-            let checked_body = |operation: &mut Operation<'_>| {
-                self.shared.losses.check_no_lost_lock(self)?;
-                let fence_count = self.fence_count();
-                if fence_count > checked_fence_count
-                    && !self.shared.lock_holders.list_inodes_with_lost_lock().is_empty()
-                {
-                    return Ok(ControlFlow::Continue(fence_count));
-                }
-                Ok(ControlFlow::Break((body(operation)?, operation.get_transaction())))
-            };
-            match self.run(checked_body).await? {
-                ControlFlow::Break(change) => break change,
-                ControlFlow::Continue(fence_count) => checked_fence_count = fence_count,
-            }
-            if Box::pin(self.check_no_lost_descriptor(inodes)).await? == LostDescriptor::InAncestor {
-                descendant_guard.get_or_insert_with(|| self.shared.losses.guard_descendant(self.caller.id));
-            }
+        let mut checked_body = |operation: &mut Operation<'_>| {
+            self.shared.refusals.check_uid(self.caller.uid)?;
+            Ok((body(operation)?, operation.get_transaction()))
         };
-        self.shared.losses.record_change(transaction, self.caller.id, || self.get_caller_process(), inodes);
-        Ok(output)
-    }
-
-    pub(crate) fn get_caller_process(&self) -> Option<CallerProcess> {
-        let kernel = self.shared.get_kernel()?;
-        let id = kernel.get_process_id(self.caller.id)?;
-        Some(CallerProcess { id, session_id: kernel.get_session_id(self.caller.id).unwrap_or(id) })
-    }
-
-    pub(crate) fn finish_removal<T>(&self, removal: Removal<T>) -> Result<T> {
-        match removal {
-            Removal::Done(output) => Ok(output),
-            Removal::Guarded(call) => Err(self.shared.losses.report_guarded_removal(self, call)),
+        let mut result = self.run(&mut checked_body).await;
+        // As in `retry_after_closes`, whose closure cannot borrow `body` mutably.
+        if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::Fenced) {
+            Box::pin(self.wait_for_lost_lock_closes()).await;
+            result = Box::pin(self.run(checked_body)).await;
         }
+        let (output, transaction) = result?;
+        self.shared.record_change(transaction, self.caller, inodes);
+        Ok(output)
     }
 }
 
 impl Shared {
+    /// Must not be called under a lock that an operation takes.
+    pub fn record_change(&self, transaction: TransactionHandle, caller: Caller, inodes: &[InodeNumber]) {
+        self.losses.record_change(transaction.clone(), caller, inodes);
+        if transaction.get_status() == TransactionStatus::Lost {
+            self.refusals.refuse_uids([caller.uid], RefusalReason::LostOperation);
+        }
+    }
+
+    /// Returns when the release of the advisory locks on `inodes` has started for every file that has been closed so far.
+    pub async fn deliver_closes(&self, inodes: &[InodeNumber]) {
+        if let Some(kernel) = self.get_kernel() {
+            kernel.deliver_closes(self.lock_holders.has_closed_descriptor(inodes)).await;
+        }
+    }
+
     pub fn get_kernel(&self) -> Option<Arc<dyn Kernel>> {
         self.kernel.lock().as_ref()?.upgrade()
     }
@@ -389,9 +351,7 @@ impl ClientListener for Shared {
     }
 
     async fn finish_closes(&self, inodes: Vec<InodeNumber>) {
-        if let Some(kernel) = self.get_kernel() {
-            kernel.deliver_closes(self.lock_holders.has_closed_descriptor(&inodes)).await;
-        }
+        self.deliver_closes(&inodes).await;
         self.lock_holders.wait_for_releases().await;
     }
 
@@ -409,11 +369,14 @@ impl ClientListener for Shared {
         futures::join!(notify_kernel, relock_inodes);
     }
 
-    fn handle_fence(&self, lost_advisory_locks: Vec<AdvisoryLock>) {
+    fn handle_fence(&self) {
         self.fence_count.fetch_add(1, Ordering::Release);
-        self.losses.record_fence(self.client.get_latest_time().into());
+        self.refusals.refuse_uids(self.losses.list_uids_with_losses(), RefusalReason::LostOperation);
         self.fenced_opens.record_fence(&self.client);
-        self.lock_holders.fail_handles(&lost_advisory_locks, &self.losses);
+    }
+
+    fn handle_lost_locks(&self, locks: &[AdvisoryLock]) {
+        self.lock_holders.record_lost_locks(locks, &self.refusals);
     }
 
     async fn sweep_orphans(&self) {

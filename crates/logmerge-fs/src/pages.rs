@@ -1,6 +1,9 @@
 //! Files whose size and pages the [`Kernel`](crate::Kernel) caches.
+//!
+//! A writeback has no uid, and a store into a cached page sends no request. So while a [refused](crate::refusals) uid can map a file
+//! for writing, or the file has a lost lock, no page of it is filled. The fence has dropped the earlier ones.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -9,22 +12,27 @@ use logmerge_format::InodeNumber;
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
+use crate::handle_status::HandleStatus;
 use crate::inode::Inode;
-use crate::losses::{CallerProcess, HandleStatus, LossTracker};
-use crate::{Attributes, Error, ErrorKind, File, FileSystem, Result, WriteMode};
+use crate::refusals::Refusals;
+use crate::{Attributes, Bytes, Caller, Error, ErrorKind, File, FileSystem, Result, WriteMode};
 
-/// The threads remembered for one handle (I12). Past it, only the threads of further processes are added, up to twice as many.
+/// The threads remembered for one handle (I12). Past it, only the threads of further mappers are added, up to twice as many.
 const MAX_USER_COUNT: usize = 128;
-/// Limits the work that [`FileSystem::list_own_mapped_inodes`] causes for each call.
+/// Limits the work that [`FileSystem::list_recently_mapped_inodes`] causes for each call.
 const MAX_RECENT_INODE_COUNT: usize = 16;
+
+/// Any number that identifies the callers which share their mappings.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct MapperId(pub u32);
 
 /// An open handle through which a mapping can modify pages.
 struct PageWriter {
     status: Arc<HandleStatus>,
     /// The client's when the handle was opened.
     fence_count: u64,
-    /// The ids and processes of the callers that have opened it or read pages through it.
-    users: Vec<(u32, Option<CallerProcess>)>,
+    /// The callers that have opened it or read pages through it.
+    users: Vec<(Caller, MapperId)>,
     /// The last transaction in which `users` have been recorded.
     recorded_transaction: Option<TransactionHandle>,
     /// A failed writeback has reverted its pages. Its locks would make a new handle's process trust them.
@@ -32,10 +40,8 @@ struct PageWriter {
 }
 
 impl PageWriter {
-    fn record_users(&self, losses: &LossTracker, transaction: &TransactionHandle, inode: InodeNumber) {
-        for &(caller_id, process) in &self.users {
-            losses.record_change(transaction.clone(), caller_id, || process, &[inode]);
-        }
+    fn iter_callers(&self) -> impl Iterator<Item = Caller> {
+        self.users.iter().map(|(caller, _)| *caller)
     }
 }
 
@@ -90,28 +96,21 @@ impl PageWriters {
         }
     }
 
-    pub fn may_be_mapped(&self, inode: InodeNumber) -> bool {
-        self.table.lock().inodes.get(&inode).is_some_and(|entry| entry.may_be_mapped)
+    /// Fails if a store into a page of `inode` may be a refused change.
+    fn check_no_refusal(&self, inode: InodeNumber, refusals: &Refusals) -> Result<()> {
+        if !refusals.is_active() {
+            return Ok(());
+        }
+        refusals.check_inode(inode)?;
+        let mut table = self.table.lock();
+        let mut callers = table.iter_writers(inode, u64::MAX).flat_map(|writer| writer.iter_callers());
+        callers.try_for_each(|caller| refusals.check_uid(caller.uid))
     }
 
-    /// The processes that may have modified pages of `inodes`.
-    pub fn list_process_ids(&self, inodes: &[InodeNumber]) -> BTreeSet<u32> {
-        let table = self.table.lock();
-        let writers =
-            inodes.iter().filter_map(|inode| table.inodes.get(inode)).flat_map(|entry| &entry.writers);
-        writers.flat_map(|writer| &writer.users).filter_map(|user| Some(user.1?.id)).collect()
-    }
-
-    /// A writeback is refused if its page must be from a failed handle, or may be from a handle or process that lost an advisory lock.
-    fn refuses_writebacks(&self, inode: InodeNumber, losses: &LossTracker) -> bool {
+    /// Whether a modified page of `inode` must be from a failed handle.
+    fn has_only_failed_writers(&self, inode: InodeNumber) -> bool {
         self.table.lock().inodes.get(&inode).is_some_and(|WritableInode { writers, .. }| {
             writers.iter().all(|writer| writer.status.check_usable(inode).is_err())
-                || writers.iter().any(|writer| writer.status.has_lost_lock())
-                || writers
-                    .iter()
-                    .flat_map(|writer| &writer.users)
-                    .filter_map(|user| user.1)
-                    .any(|process| losses.has_lost_lock(process))
         })
     }
 }
@@ -155,57 +154,70 @@ impl FileSystem {
         table.inodes.iter().filter(|(_, entry)| entry.may_be_mapped).map(|(inode, _)| *inode).collect()
     }
 
-    /// Of the 16 mapped files that were last read or written back, those that the caller's process uses.
-    pub fn list_own_mapped_inodes(&self) -> Vec<InodeNumber> {
-        let process = self.get_caller_process();
+    /// Of the 16 mapped files that were last read or written back, those that `mapper_id` uses.
+    pub fn list_recently_mapped_inodes(&self, mapper_id: MapperId) -> Vec<InodeNumber> {
         let table = self.shared.page_writers.table.lock();
         let is_used = |inode: &InodeNumber| {
             let writers = table.inodes.get(inode).into_iter().flat_map(|entry| &entry.writers);
-            writers.flat_map(|writer| &writer.users).any(|user| user.1 == process)
+            writers.flat_map(|writer| &writer.users).any(|user| user.1 == mapper_id)
         };
         table.recent_inodes.iter().copied().filter(is_used).collect()
     }
 }
 
 impl File {
-    /// Declares that cached pages may be modified through this handle.
-    pub fn allow_page_writes(&self) {
+    /// Declares that cached pages may be modified through this handle. Fails with `EIO` if the caller's uid is refused.
+    pub async fn allow_page_writes(&self, mapper_id: MapperId) -> Result<()> {
+        self.description.shared.retry_after_closes(|| async { self.add_page_writer(mapper_id) }).await
+    }
+
+    fn add_page_writer(&self, mapper_id: MapperId) -> Result<()> {
+        let file_system = self.to_file_system();
+        let mut table = file_system.shared.page_writers.table.lock();
+        file_system.shared.refusals.check_uid(file_system.caller.uid)?;
         if !self.description.is_page_writer.swap(true, Ordering::Relaxed) {
-            let file_system = self.to_file_system();
             let writer = PageWriter {
                 status: self.description.status.clone(),
                 fence_count: file_system.fence_count(),
-                users: vec![(file_system.caller.id, file_system.get_caller_process())],
+                users: vec![(file_system.caller, mapper_id)],
                 recorded_transaction: None,
                 has_reverted_pages: false,
             };
-            let mut table = file_system.shared.page_writers.table.lock();
             let writers = &mut table.inodes.entry(self.inode()).or_default().writers;
             if writers.iter().any(|other| other.has_reverted_pages) {
                 writer.status.mark_failed();
             }
             writers.push(writer);
         }
+        Ok(())
+    }
+
+    /// Like [`read_slices`](Self::read_slices), for pages that the kernel caches. Also fails with `EIO` if a refused uid could
+    /// modify them.
+    pub async fn read_pages(&self, offset: u64, length: usize, mode: LockMode) -> Result<Vec<Bytes>> {
+        let shared = &self.description.shared;
+        let check_no_refusal = || shared.page_writers.check_no_refusal(self.inode(), &shared.refusals);
+        self.read_slices_if(offset, length, mode, check_no_refusal).await
     }
 
     /// Declares that the kernel caches pages for the caller, who may then modify them if this is a page writer.
-    pub fn record_page_read(&self) {
+    pub fn record_page_read(&self, get_mapper_id: impl FnOnce() -> MapperId) {
         let file_system = self.to_file_system();
-        let (caller_id, page_writers) = (file_system.caller.id, &file_system.shared.page_writers);
+        let (caller, page_writers) = (file_system.caller, &file_system.shared.page_writers);
         let is_page_writer = self.description.is_page_writer.load(Ordering::Relaxed);
-        let process = is_page_writer.then(|| file_system.get_caller_process()).flatten();
+        let mapper_id = is_page_writer.then(get_mapper_id);
         let mut table = page_writers.table.lock();
         let Some(entry) = table.inodes.get_mut(&self.inode()) else { return };
         if !std::mem::replace(&mut entry.may_be_mapped, true) {
             page_writers.mapped_inode_count.fetch_add(1, Ordering::SeqCst);
         }
         let is_this_handle = |writer: &&mut PageWriter| Arc::ptr_eq(&writer.status, &self.description.status);
-        if let Some(writer) = entry.writers.iter_mut().find(is_this_handle)
-            && !writer.users.contains(&(caller_id, process))
+        if let Some((writer, mapper_id)) = entry.writers.iter_mut().find(is_this_handle).zip(mapper_id)
+            && !writer.users.contains(&(caller, mapper_id))
         {
-            let is_new_process = writer.users.iter().all(|user| user.1 != process);
-            if writer.users.len() < MAX_USER_COUNT << usize::from(is_new_process) {
-                writer.users.push((caller_id, process));
+            let is_new_mapper = writer.users.iter().all(|user| user.1 != mapper_id);
+            if writer.users.len() < MAX_USER_COUNT << usize::from(is_new_mapper) {
+                writer.users.push((caller, mapper_id));
                 writer.recorded_transaction = None;
             }
         }
@@ -215,14 +227,18 @@ impl File {
     /// Records that `transaction` has a writeback of pages that were read at `fence_count`.
     pub(crate) fn record_writeback(&self, transaction: TransactionHandle, fence_count: u64) {
         let shared = &self.description.shared;
-        let mut table = shared.page_writers.table.lock();
+        let (mut table, mut callers) = (shared.page_writers.table.lock(), Vec::new());
         for writer in table.iter_writers(self.inode(), fence_count) {
             if writer.recorded_transaction.replace(transaction.clone()).as_ref() != Some(&transaction) {
                 writer.status.record_change(transaction.clone());
-                writer.record_users(&shared.losses, &transaction, self.inode());
+                callers.extend(writer.iter_callers());
             }
         }
         table.mark_recent(self.inode());
+        drop(table);
+        callers
+            .into_iter()
+            .for_each(|caller| shared.record_change(transaction.clone(), caller, &[self.inode()]));
         self.description.status.record_change(transaction);
     }
 
@@ -241,42 +257,36 @@ impl File {
             {
                 for writer in &mut writers {
                     writer.status.mark_failed();
-                    writer.has_reverted_pages = !writer.status.has_lost_lock();
+                    writer.has_reverted_pages = true;
                 }
             }
-            let processes = writers.iter().flat_map(|writer| &writer.users).filter_map(|user| user.1);
-            return shared.losses.record_failed_writeback(inode, error, processes);
+            return shared.losses.record_failed_writeback(inode, error.clone());
         }
+        writers.iter().for_each(|writer| writer.status.mark_failed());
+        let mut callers = Vec::from_iter(writers.iter().flat_map(|writer| writer.iter_callers()));
+        drop(table);
+        callers.push(self.to_file_system().caller);
         let transaction = shared.losses.get_lost_transaction(inode);
-        shared.losses.record_change(transaction.clone(), 0, || None, &[inode]);
-        for writer in writers {
-            writer.record_users(&shared.losses, &transaction, inode);
-            writer.status.mark_failed();
-        }
+        callers.into_iter().for_each(|caller| shared.record_change(transaction.clone(), caller, &[inode]));
     }
 
     /// Fails, once, if a writeback has failed without a fence while this page writer was open.
     pub fn report_writeback_error(&self) -> Result<()> {
         let result = self.description.status.report_writeback_error();
         if result.is_err() {
-            let _ =
-                self.description.shared.losses.report_failed_writeback(&self.to_file_system(), self.inode());
+            let _ = self.description.shared.losses.report_failed_writeback(self.inode());
         }
         result
     }
 
-    /// Fails if `mode` is a writeback that a fence has invalidated.
+    /// Fails if `mode` is a writeback that a fence has invalidated, or that may be a refused change.
     pub(crate) fn check_writeback(&self, mode: WriteMode) -> Result<()> {
         let WriteMode::Writeback { fence_count, .. } = mode else { return Ok(()) };
+        let shared = &self.description.shared;
         if fence_count == self.to_file_system().fence_count()
-            && (fence_count == 0
-                || !self
-                    .description
-                    .shared
-                    .page_writers
-                    .refuses_writebacks(self.inode(), &self.description.shared.losses))
+            && (fence_count == 0 || !shared.page_writers.has_only_failed_writers(self.inode()))
         {
-            return Ok(());
+            return shared.page_writers.check_no_refusal(self.inode(), &shared.refusals);
         }
         let message = format!("a fence has invalidated the modified pages (inode={})", self.inode());
         Err(Error::with_kind(ErrorKind::Fenced, message))

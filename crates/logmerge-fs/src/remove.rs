@@ -7,7 +7,6 @@ use logmerge_format::{InodeNumber, InodeValue, Key, KeyKind, KeyRange};
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
-use crate::losses::{Removal, RemovalCall};
 use crate::orphans::Cleanup;
 use crate::{ErrorKind, FileSystem, Result, UnlinkedInode};
 
@@ -37,18 +36,13 @@ impl FileSystem {
             Entry::declare_change(operation, parent, &key);
             let directory = Inode::load_directory(operation, parent)?;
             let entry = Entry::load(operation, &key, LockMode::Exclusive)?;
-            self.shared.losses.check_no_lost_ancestor(self)?;
-            let call = RemovalCall { key: key.clone(), source: None, removed: Some(entry.inode) };
-            if self.shared.losses.is_removal_guarded(self, &call) {
-                return Ok(Removal::Guarded(call));
-            }
             check_expected_directory(operation, expected_directory, Some(entry))?;
             let removed = self.unlink_inode(operation, (&directory, name), entry, is_directory)?;
             operation.delete(key.clone())?;
             operation.touch_directory(parent)?;
-            Ok(Removal::Done(removed))
+            Ok(removed)
         };
-        let (unlinked, cleanup) = self.finish_removal(self.run_change(&[parent], remove).await?)?;
+        let (unlinked, cleanup) = self.run_change(&[parent], remove).await?;
         self.finish_cleanup(cleanup).await;
         Ok(unlinked)
     }

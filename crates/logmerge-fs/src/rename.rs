@@ -13,7 +13,6 @@ use logmerge_runtime::HashSet;
 
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
-use crate::losses::{Removal, RemovalCall};
 use crate::orphans::Cleanup;
 use crate::remove::check_expected_directory;
 use crate::{FileSystem, RenameMode, Result, UnlinkedInode};
@@ -51,6 +50,8 @@ enum RenameStep {
         moved: [Option<(InodeNumber, MoveLockState)>; 2],
     },
     NeedsMoveLock(Vec<InodeNumber>),
+    /// The rename would publish a file that lacks stores through a mapping.
+    HasFailedWriteback(InodeNumber),
 }
 
 /// Whether `entry`, a child of `entry_parent`, is `directory` or one of its ancestors.
@@ -135,13 +136,10 @@ impl FileSystem {
             ensure(mode != RenameMode::Exchange || target.is_some(), libc::ENOENT)?;
             check_expected_directory(operation, expected_directory, target)?;
             if target == Some(source) {
-                return Ok(Removal::Done(RenameStep::Applied { replaced: None, moved: [None; 2] }));
+                return Ok(RenameStep::Applied { replaced: None, moved: [None; 2] });
             }
-            let removed = target.filter(|_| mode != RenameMode::Exchange).map(|target| target.inode);
-            self.shared.losses.check_no_lost_ancestor(self)?;
-            let call = RemovalCall { key: source_key.clone(), source: Some(source.inode), removed };
-            if self.shared.losses.is_removal_guarded(self, &call) {
-                return Ok(Removal::Guarded(call));
+            if self.shared.losses.has_failed_writeback(source.inode) {
+                return Ok(RenameStep::HasFailedWriteback(source.inode));
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
             let moved = [Some(source), target.filter(|_| mode == RenameMode::Exchange)].map(|entry| {
@@ -153,7 +151,7 @@ impl FileSystem {
                 let lock_directory =
                     |&(directory, _)| Ok(Inode::load(operation, directory, LockMode::Exclusive)?.number);
                 let directories = moved.iter().flatten().map(lock_directory).collect::<Result<_>>()?;
-                return Ok(Removal::Done(RenameStep::NeedsMoveLock(directories)));
+                return Ok(RenameStep::NeedsMoveLock(directories));
             }
 
             let mut replaced = None;
@@ -181,15 +179,19 @@ impl FileSystem {
             }
             let exchanged = target.filter(|_| mode == RenameMode::Exchange).unwrap_or(source);
             renamed = Some((operation.get_transaction(), [source.inode, exchanged.inode]));
-            Ok(Removal::Done(RenameStep::Applied { replaced, moved }))
+            Ok(RenameStep::Applied { replaced, moved })
         };
-        let step = self.finish_removal(self.run_change(&[parent, new_parent], rename).await?)?;
+        let step = self.run_change(&[parent, new_parent], rename).await?;
         let (replaced, moved) = match step {
             RenameStep::Applied { replaced, moved } => (replaced, moved),
             RenameStep::NeedsMoveLock(directories) => return Ok(RenameOutcome::NeedsMoveLock(directories)),
+            RenameStep::HasFailedWriteback(inode) => {
+                self.shared.losses.report_failed_writeback(inode)?;
+                return Box::pin(self.try_rename(request, move_lock)).await;
+            }
         };
         if let Some((transaction, inodes)) = renamed {
-            self.shared.losses.record_rename(&transaction, inodes);
+            self.shared.record_change(transaction, self.caller, &inodes);
         }
         if let Some(move_lock) = move_lock.take() {
             let ancestor_keys = request

@@ -33,6 +33,7 @@ mod sharded;
 mod threads;
 mod watchdog;
 
+pub use crate::dispatch::control::{MountStatus, RESUME_XATTR_NAME, STATUS_XATTR_NAME};
 pub use crate::file_cache::{TLB_BARRIER_ARGUMENT, run_tlb_barriers};
 pub use crate::mount::{Mount, mount};
 pub use crate::mount_process::open_mount_process;

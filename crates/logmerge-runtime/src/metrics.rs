@@ -5,11 +5,15 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 pub use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 pub use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::{Metric, Registry};
 
 use crate::HashMap;
+
+/// One gauge for each list of label names and values.
+pub type LabeledGauges = Family<Vec<(&'static str, String)>, Gauge>;
 
 /// In seconds, with buckets that double from 62.5 µs to 8 s.
 #[derive(Clone)]

@@ -64,10 +64,6 @@ impl Kernel for SimulatedKernel {
     async fn deliver_closes(self: Arc<Self>, _: bool) {}
 
     async fn handle_inode_event(self: Arc<Self>, _: InodeEvent) {}
-
-    fn get_process_id(&self, _: u32) -> Option<u32> {
-        None
-    }
 }
 
 /// Shared by all clients.

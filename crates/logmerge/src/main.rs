@@ -5,6 +5,7 @@ mod faults;
 mod local_cluster;
 mod log_writer;
 mod metrics_endpoint;
+mod mount_control;
 mod mount_table;
 mod options;
 mod process;
@@ -55,7 +56,9 @@ enum Command {
     Mount(mount::Arguments),
     /// Commit a mount's changes and unmount it
     Umount(umount::Arguments),
-    /// Show the cluster's health, backlog and space, and what to do about each problem
+    /// Let a mount accept changes again after a fence
+    Resume(resume::Arguments),
+    /// Show the health of the cluster or of one mount, and what to do about each problem
     Status(status::Arguments),
     /// Show rates, the backlog and the most contended directories, continuously
     Top(top::Arguments),
@@ -112,6 +115,7 @@ impl Command {
             Self::Worker(arguments) => worker::run(arguments, options).await,
             Self::Mount(arguments) => mount::run(arguments, options).await,
             Self::Umount(arguments) => umount::run(arguments).await,
+            Self::Resume(arguments) => resume::run(arguments).await,
             Self::Status(arguments) => status::run(arguments, options).await,
             Self::Fsck(arguments) => fsck::run(arguments, options).await,
             Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments, options.config.clone()).await,

@@ -26,7 +26,9 @@ impl LibraryBackend {
 }
 
 /// Ends the refusal of the uid of `client`, if it has one.
-pub fn resume_changes(_client: &FileSystem) {}
+pub fn resume_changes(client: &FileSystem) {
+    client.resume();
+}
 
 async fn map_to_errno<T>(operation: impl Future<Output = logmerge_fs::Result<T>>) -> SystemResult<T> {
     operation

@@ -190,11 +190,11 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
         committer.abort();
         committer.await.ok();
 
-        let lost_advisory_locks = {
+        {
             let mut state = shared.state.lock();
             let client_id = state.client_id;
             state.confirm_applied_records(last_applied_transaction);
-            let lost_advisory_locks = state.reset_registration();
+            state.reset_registration();
             if state.process.lifecycle() != Lifecycle::Running {
                 return state.advance_lifecycle(Lifecycle::Closed);
             }
@@ -203,11 +203,10 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
                 last_applied_transaction,
                 "client was fenced; rejoining under a new id"
             );
-            lost_advisory_locks
-        };
+        }
         shared.metrics.fences.inc();
         if let Some(listener) = shared.get_listener() {
-            listener.handle_fence(lost_advisory_locks);
+            listener.handle_fence();
         }
         shared.state.lock().invalidate_open_inodes();
         Box::pin(self::rejoin::wait_for_stores(&shared)).await;
@@ -291,6 +290,9 @@ async fn run_stream(
                 if std::mem::take(&mut silent_check_count) >= SILENT_RELAY_CHECKS {
                     relay_search = None;
                 }
+                if let Ok(ServerMessage::Opened { lost_locks, .. }) = &message {
+                    shared.finish_lock_reclaim(lost_locks);
+                }
                 let mut state = shared.state.lock();
                 match message {
                     Ok(ServerMessage::RelayHeartbeat) => {}
@@ -298,7 +300,7 @@ async fn run_stream(
                     Ok(ServerMessage::ReceiveProgress) => {
                         (unanswered_renewal_count, search) = (unanswered_renewal_count.min(2), None);
                     }
-                    Ok(ServerMessage::Opened { client_id, raft_index, leader_time, position }) => {
+                    Ok(ServerMessage::Opened { client_id, raft_index, leader_time, position, .. }) => {
                         state.process.last_position = Some(position);
                         shared.blocks.set_generation_nonce(position.generation_nonce);
                         tracing::debug!(%client_id, server_index, "session opened");

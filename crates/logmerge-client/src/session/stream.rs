@@ -69,6 +69,8 @@ impl State {
                 .map(|record| record.transaction_number)
                 .min(),
             advisory_locks: self.advisory_locks.to_vec(),
+            fenced_client_id: self.fenced_client_id,
+            refusals: self.process.refusals.clone(),
             credit: self.compute_held_credit(),
             store_stall: self.store_stall.clone(),
         };

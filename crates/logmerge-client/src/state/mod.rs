@@ -12,7 +12,7 @@ use std::time::Duration;
 
 pub(crate) use lock::StateLock;
 use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, TreeId};
-use logmerge_rpc::messages::{AdvisoryLock, AdvisoryLockSet, StoreStall};
+use logmerge_rpc::messages::{AdvisoryLockSet, StoreStall};
 use logmerge_runtime::{Environment, HashMap};
 pub(crate) use process::Lifecycle;
 use process::ProcessState;
@@ -59,7 +59,10 @@ pub(crate) struct State {
     pub free_segments: VecDeque<SegmentId>,
     /// Exclusively locked inodes that another client had open at the time of the grant.
     pub open_elsewhere: BTreeSet<InodeNumber>,
+    /// Survives a fence.
     pub advisory_locks: AdvisoryLockSet,
+    /// The id under which `advisory_locks` were held, until the next registration has reclaimed them.
+    pub fenced_client_id: Option<ClientId>,
     /// As last reported to the leader.
     pub store_stall: Option<StoreStall>,
     /// Survives a fence.
@@ -100,6 +103,7 @@ impl State {
             free_segments: VecDeque::new(),
             open_elsewhere: BTreeSet::new(),
             advisory_locks: AdvisoryLockSet::default(),
+            fenced_client_id: None,
             store_stall: None,
             lock_attempts: Vec::new(),
             operations: HashMap::default(),
@@ -112,8 +116,8 @@ impl State {
         }
     }
 
-    /// Discards everything that belongs to the fenced client id, and returns the lost advisory locks.
-    pub fn reset_registration(&mut self) -> Vec<AdvisoryLock> {
+    /// Discards everything that belongs to the fenced client id.
+    pub fn reset_registration(&mut self) {
         self.process.lease.clear_expiry();
         let open_inodes = self.process.open_inodes.to_vec();
         let rejoining = Self {
@@ -121,17 +125,17 @@ impl State {
             last_commit_tick: self.advance_tick(),
             process: std::mem::take(&mut self.process),
             inode_uses: self.inode_uses.reset_registration(open_inodes),
+            advisory_locks: std::mem::take(&mut self.advisory_locks),
+            fenced_client_id: self.client_id.or(self.fenced_client_id),
             lock_attempts: std::mem::take(&mut self.lock_attempts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
-        let Self { items: Items { open, frozen, .. }, advisory_locks, .. } =
-            std::mem::replace(self, rejoining);
+        let Self { items: Items { open, frozen, .. }, .. } = std::mem::replace(self, rejoining);
         for transaction in frozen {
             transaction.contents.handle.set_outcome(None);
         }
         open.handle
             .set_outcome(open.first_write_time.is_none().then_some(self.process.last_commit_sequence()));
-        advisory_locks.to_vec()
     }
 
     pub fn advance_lifecycle(&mut self, lifecycle: Lifecycle) {

@@ -1,10 +1,11 @@
 //! The part of the state that survives a fence.
 
+use std::collections::BTreeSet;
 use std::sync::Weak;
 
 use logmerge_format::Sequence;
 use logmerge_rpc::PendingRotation;
-use logmerge_rpc::messages::{RaftPosition, WitnessRecord};
+use logmerge_rpc::messages::{RaftPosition, Refusal, WitnessRecord};
 
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
@@ -30,6 +31,10 @@ pub(crate) struct ProcessState {
     pub last_position: Option<WitnessRecord>,
     /// Set from its announcement until the first renewal after its end.
     pub rotation: Option<PendingRotation>,
+    /// The uids of the advisory locks that a registration could not reclaim.
+    pub lost_lock_uids: BTreeSet<u32>,
+    /// As last reported to the leader.
+    pub refusals: Vec<Refusal>,
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,
     lifecycle: Lifecycle,

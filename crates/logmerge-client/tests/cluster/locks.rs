@@ -40,7 +40,9 @@ impl ClientListener for RecordingListener {
         }
     }
 
-    fn handle_fence(&self, lost_advisory_locks: Vec<AdvisoryLock>) {
+    fn handle_fence(&self) {}
+
+    fn handle_lost_locks(&self, lost_advisory_locks: &[AdvisoryLock]) {
         self.lost_advisory_locks.lock().extend(lost_advisory_locks);
     }
 
@@ -67,6 +69,7 @@ pub fn create_advisory_lock(inode: InodeNumber) -> AdvisoryLock {
         is_flock: true,
         owner: 1,
         process_id: 1,
+        uid: 0,
         first_byte: 0,
         last_byte: u64::MAX,
         is_exclusive: true,

@@ -27,6 +27,7 @@ async fn fenced_client_loses_only_uncommitted_changes_and_rejoins() {
     cluster.network().isolate_host("client-0");
     assert_eq!(get_item(&other, &key).await.unwrap(), "inode");
     put_item(&other, &key, "newer").await;
+    assert_eq!(other.try_acquire_advisory_lock(lock).await, Ok(None));
     let mut read = std::pin::pin!(get_item(&fenced, &key));
     assert!(timeout(Duration::from_secs(5), &mut read).await.is_err(), "the cache was used past the lease");
 

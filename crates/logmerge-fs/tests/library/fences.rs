@@ -3,7 +3,7 @@ use logmerge_fs::*;
 use crate::*;
 
 /// Cuts `client-0` off until `other` has obtained its dirty names, which fences it, and waits until it has rejoined.
-async fn fence_first_client(cluster: &TestCluster, first: &FileSystem, other: &FileSystem) {
+pub async fn fence_first_client(cluster: &TestCluster, first: &FileSystem, other: &FileSystem) {
     cluster.network().isolate_host("client-0");
     other.read_dir("").await.unwrap();
     cluster.network().heal_partitions();
@@ -27,7 +27,11 @@ async fn fence_fails_only_handles_that_lost_something() {
     written.write_at(0, b"lost").await.unwrap();
     let created = client.create_path("created").await.unwrap();
 
+    cluster.network().isolate_host("client-0");
+    let other_locked = other.open_path("locked").await.unwrap();
+    other_locked.lock(lock, std::future::pending()).await.unwrap();
     fence_first_client(&cluster, &client, &other).await;
+    client.resume();
     for file in [&written, &locked, &created, &written, &created] {
         assert_eq!(get_errno(file.read_at(0, 1).await), libc::EIO);
         assert_eq!(get_errno(file.write_at(0, b"x").await), libc::EIO);
@@ -36,7 +40,6 @@ async fn fence_fails_only_handles_that_lost_something() {
     assert_eq!(clean.read_at(0, 100).await.unwrap(), "committed");
     clean.sync().await.unwrap();
     assert_eq!(client.read("written").await.unwrap(), b"");
-    assert!(other.open_path("locked").await.unwrap().try_lock(lock).await.unwrap());
 }
 
 #[tokio::test(start_paused = true)]
@@ -50,6 +53,7 @@ async fn next_sync_of_each_caller_and_directory_that_lost_a_change_fails_once() 
     writers[1].create_dir("lost").await.unwrap();
 
     fence_first_client(&cluster, &client, &other).await;
+    client.resume();
     client.sync_inode(unchanged).await.unwrap();
     assert_eq!(get_errno(client.sync_inode(changed).await), libc::EIO);
     client.sync_inode(changed).await.unwrap();
@@ -58,42 +62,6 @@ async fn next_sync_of_each_caller_and_directory_that_lost_a_change_fails_once() 
         writer.commit().await.unwrap();
     }
     assert_eq!(client.read_dir("changed").await.unwrap(), []);
-}
-
-#[tokio::test(start_paused = true)]
-async fn removal_that_follows_a_lost_rename_fails_once() {
-    let (cluster, [client, other]) = start_cluster().await;
-    let directory = client.create_dir("directory").await.unwrap();
-    client.write("directory/file", "contents").await.unwrap();
-    client.commit().await.unwrap();
-    client.rename_path("directory", "removed").await.unwrap();
-    let idle_caller = client.with_caller(Caller { id: 1, uid: 0 });
-    idle_caller.create_dir("lost").await.unwrap();
-
-    fence_first_client(&cluster, &client, &other).await;
-    assert_eq!(get_errno(client.unlink(directory, "file").await), libc::EIO);
-    assert_eq!(other.read("directory/file").await.unwrap(), b"contents");
-    client.unlink(directory, "file").await.unwrap();
-    assert_eq!(get_errno(client.commit().await), libc::EIO);
-
-    tokio::time::sleep(std::time::Duration::from_secs(61)).await;
-    client.create_dir("later").await.unwrap();
-    idle_caller.remove_dir("later").await.unwrap();
-}
-
-#[tokio::test(start_paused = true)]
-async fn rename_of_a_closed_file_that_lost_its_contents_fails_once() {
-    let (cluster, [client, other]) = start_cluster().await;
-    let file = client.create_path("temporary").await.unwrap();
-    client.commit().await.unwrap();
-    file.write_at(0, b"lost").await.unwrap();
-    drop(file);
-    client.create_dir("lost").await.unwrap();
-
-    fence_first_client(&cluster, &client, &other).await;
-    assert_eq!(get_errno(client.rename_path("temporary", "output").await), libc::EIO);
-    assert_eq!(get_errno(other.read("output").await), libc::ENOENT);
-    client.rename_path("temporary", "output").await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
@@ -135,6 +103,7 @@ async fn failed_handle_writes_back_only_pages_that_were_read_after_the_fence() {
     client.commit().await.unwrap();
     failed.write_at(0, b"lost").await.unwrap();
     fence_first_client(&cluster, &client, &other).await;
+    client.resume();
 
     let write_back = |data: &'static str, fence_count| {
         failed.write_bytes(data.into(), WriteMode::Writeback { offset: 0, fence_count }, false)
@@ -153,9 +122,10 @@ async fn handle_that_fails_during_a_writeback_does_not_refuse_it() {
     fence_first_client(&cluster, &client, &other).await;
 
     let write_back = |data: &'static str, fence_count| {
-        file.write_bytes(data.into(), WriteMode::Writeback { offset: 0, fence_count }, false)
+        let file = file.with_caller(Caller { id: 0, uid: fence_count as u32 });
+        async move { file.write_bytes(data.into(), WriteMode::Writeback { offset: 0, fence_count }, false).await }
     };
-    // The first waits for the lock while the second fails the handle.
+    // The first waits for the lock while the second fails the handle. That refuses only the uid of the second.
     let (current, outdated) = futures::join!(write_back("new", 1), write_back("bad", 0));
     assert_eq!((current.unwrap(), get_errno(outdated)), (0, libc::EIO));
     assert_eq!(other.read("file").await.unwrap(), b"new");
@@ -197,7 +167,9 @@ async fn lost_writeback_is_reported_to_every_page_writer_and_its_opener() {
     let openers = [1, 2].map(|id| client.with_caller(Caller { id, uid: 0 }));
     let files =
         futures::future::try_join_all(openers.iter().map(|opener| opener.open_path("file"))).await.unwrap();
-    files.iter().for_each(File::allow_page_writes);
+    for file in &files {
+        file.allow_page_writes(MapperId(1)).await.unwrap();
+    }
     let mode = WriteMode::Writeback { offset: 0, fence_count: 0 };
     files[1].with_caller(Caller::default()).write_bytes("new".into(), mode, false).await.unwrap();
     client.create_dir("lost").await.unwrap();

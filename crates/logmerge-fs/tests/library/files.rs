@@ -256,7 +256,9 @@ async fn writeback_to_a_full_file_system_fails_the_next_sync_of_each_page_writer
     let client = FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
     client.create_path("file").await.unwrap().set_size(1 << 30).await.unwrap();
     let writers = join_all([0, 1].map(|_| async { client.open_path("file").await.unwrap() })).await;
-    writers.iter().for_each(File::allow_page_writes);
+    for writer in &writers {
+        writer.allow_page_writes(MapperId(1)).await.unwrap();
+    }
     let (data, mut offset) = (Bytes::from(vec![1; MAX_ATOMIC_BYTES]), 0);
     while writers[0]
         .write_bytes(data.clone(), WriteMode::Writeback { offset, fence_count: 0 }, false)

@@ -12,6 +12,7 @@ mod partial_chunks;
 mod paths;
 mod permissions;
 mod read_costs;
+mod refusals;
 mod suspended_futures;
 mod threads;
 

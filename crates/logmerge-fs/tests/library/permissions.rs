@@ -23,10 +23,6 @@ impl Kernel for MockKernel {
 
     async fn handle_inode_event(self: Arc<Self>, _: InodeEvent) {}
 
-    fn get_process_id(&self, caller_id: u32) -> Option<u32> {
-        Some(caller_id)
-    }
-
     fn read_credentials(&self, _: Caller) -> Credentials {
         self.credentials.clone()
     }

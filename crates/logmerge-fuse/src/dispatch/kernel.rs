@@ -3,9 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use logmerge_fs::{
-    Attributes, Caller, CheckedItem, Credentials, InodeEvent, InodeNumber, Kernel, LockMode, LostDescriptor,
-};
+use logmerge_fs::{Attributes, Caller, CheckedItem, Credentials, InodeEvent, InodeNumber, Kernel, LockMode};
 
 use crate::dispatch::MountState;
 
@@ -41,23 +39,7 @@ impl Kernel for MountState {
         self.names.pending_creations.record_new_inode(caller_id, inode)
     }
 
-    fn get_process_id(&self, caller_id: u32) -> Option<u32> {
-        self.process_ids.get_membership(caller_id).process_id
-    }
-
-    async fn find_lost_descriptor(
-        self: Arc<Self>,
-        caller_id: u32,
-        inodes: Vec<InodeNumber>,
-    ) -> LostDescriptor {
-        self.search_descriptors(caller_id, inodes).await
-    }
-
     fn has_local_locks(&self) -> bool {
         self.options.local_posix_locks
-    }
-
-    fn get_session_id(&self, caller_id: u32) -> Option<u32> {
-        self.process_ids.get_membership(caller_id).session_id
     }
 }

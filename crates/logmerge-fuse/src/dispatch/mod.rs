@@ -4,10 +4,10 @@
 //! wake-up of another thread. Otherwise that thread sends the lock or block request, and the answer resumes the FUSE
 //! request as a task. So a FUSE thread never blocks.
 
+pub mod control;
 mod device_writes;
 mod future_slots;
 mod kernel;
-mod lost_locks;
 mod modified_pages;
 mod replies;
 mod requests;
@@ -98,6 +98,13 @@ impl Deref for Context {
 impl Context {
     fn thread_id(&self) -> u32 {
         self.caller.caller().id
+    }
+
+    /// Whether the caller's process has requested an `fcntl` lock on a file that it has not closed since.
+    fn is_posix_lock_user(&self) -> bool {
+        let process_ids = self.file_system.list_posix_lock_requesters();
+        !process_ids.is_empty()
+            && process_ids.contains(&self.files.process_ids.get_process_id(self.thread_id()))
     }
 }
 
@@ -229,7 +236,7 @@ impl Adapter {
         let (context, _runtime_guard) =
             (Context { state: state.clone(), caller, request_id }, self.runtime.enter());
         // SQLite commits a transaction by removing its journal under an `fcntl` lock, and by default does not sync that.
-        let abort_token = (is_removal && context.caller.is_posix_lock_user()).then(CancellationToken::new);
+        let abort_token = (is_removal && context.is_posix_lock_user()).then(CancellationToken::new);
         let start_operation = || match abort_token.clone() {
             Some(token) => Either::Left(Box::pin(run_and_commit(
                 context.caller.clone(),

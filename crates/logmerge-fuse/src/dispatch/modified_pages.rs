@@ -46,7 +46,7 @@ impl MountState {
     /// Called before `caller` creates or removes a file, which may depend on its stores.
     pub(super) async fn write_back_own_files(&self, caller: &FileSystem) {
         if caller.has_mapped_inodes() {
-            self.write_back_files(caller.list_own_mapped_inodes()).await;
+            self.write_back_files(caller.list_recently_mapped_inodes(self.files.get_mapper_id(caller))).await;
         }
     }
 
@@ -59,7 +59,7 @@ impl MountState {
         if !caller.has_mapped_inodes() {
             return;
         }
-        let mut inodes = caller.list_own_mapped_inodes();
+        let mut inodes = caller.list_recently_mapped_inodes(self.files.get_mapper_id(caller));
         for (parent, name) in names {
             match Box::pin(caller.lookup(*parent, name)).await {
                 Ok(moved) if moved.file_type == FileType::Directory => inodes = caller.list_mapped_inodes(),

@@ -14,7 +14,7 @@ use tokio_util::sync::CancellationToken;
 use super::RequestKind::{
     Background, Interruptible, Mutation, Ordinary, Removal, Uninterruptible, Unrestricted,
 };
-use super::lost_locks::CHECK_LOCK_COMMAND;
+use super::control::RESUME_XATTR_NAME;
 use super::replies::*;
 use super::{Adapter, Context};
 use crate::file_cache::WaitingChange;
@@ -127,18 +127,15 @@ impl Filesystem for Adapter {
     /// Every `isatty` arrives here.
     fn ioctl(
         &self,
-        request: &Request,
+        _: &Request,
         _: INodeNo,
-        handle: FileHandle,
+        _: FileHandle,
         _: IoctlFlags,
-        command: u32,
-        _input: &[u8],
-        _output_bytes: u32,
+        _: u32,
+        _: &[u8],
+        _: u32,
         reply: ReplyIoctl,
     ) {
-        if command == CHECK_LOCK_COMMAND && self.state.own_mount.is_own_thread(request.pid()) {
-            return self.state.answer_lock_check(handle, reply);
-        }
         reply.error(Errno::ENOTTY);
     }
 
@@ -378,7 +375,10 @@ impl Filesystem for Adapter {
             });
         }
         self.respond(Background, request, reply, send_duplicate, |context| async move {
-            context.files.get_file(&context.caller, handle)?.record_page_read();
+            context
+                .files
+                .get_file(&context.caller, handle)?
+                .record_page_read(|| context.files.get_mapper_id(&context.caller));
             context
                 .files
                 .fill_pages(&context.caller, context.request_id, handle, offset, length as usize)
@@ -416,7 +416,6 @@ impl Filesystem for Adapter {
         let owner = logmerge_fs::LockOwner::Posix(owner.0);
         // The locks of a killed process must be released too.
         self.respond(Uninterruptible, request, reply, send_empty, |context| async move {
-            context.discard_stores_under_lost_lock(handle).await?;
             context.files.flush_file(&context.caller, handle, owner).await
         });
     }
@@ -521,7 +520,6 @@ impl Filesystem for Adapter {
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
-            context.caller.check_refused_rename(inode)?;
             Ok((context.names.open_directory(&context.caller, inode).await?, FopenFlags::empty()))
         });
     }
@@ -569,6 +567,10 @@ impl Filesystem for Adapter {
             _ => return reply.error(Errno::EINVAL),
         };
         let (name, value) = (name.to_owned(), value.to_owned());
+        if name == RESUME_XATTR_NAME {
+            let resume = |context: Context| async move { context.resume_uids(&value) };
+            return self.respond(Unrestricted, request, reply, send_empty, resume);
+        }
         let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;

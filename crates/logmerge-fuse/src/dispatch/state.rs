@@ -11,7 +11,6 @@ use crate::attributes::KernelAttributes;
 use crate::directories::KernelDirectories;
 use crate::directories::moved_directories::DirectoryLocations;
 use crate::files::OpenFiles;
-use crate::linux::process::ProcessIds;
 use crate::names::KernelNames;
 use crate::options::MountOptions;
 use crate::own_mount::OwnMount;
@@ -33,7 +32,6 @@ pub struct MountState {
     pub names: KernelNames,
     pub commits: MountCommits,
     pub device_commits: Arc<DeviceCommits>,
-    pub process_ids: ProcessIds,
     /// Whether the kernel counts a page as written back only once its WRITE has been answered.
     pub waits_for_writebacks: AtomicBool,
 }
@@ -85,7 +83,6 @@ impl MountState {
             ),
             commits: MountCommits::new(file_system.clone(), files.clone()),
             device_commits: Arc::default(),
-            process_ids: ProcessIds::default(),
             waits_for_writebacks: AtomicBool::new(false),
             options,
             own_mount,

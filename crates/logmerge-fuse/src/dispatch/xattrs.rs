@@ -13,6 +13,9 @@ impl Context {
         if inode == self.own_mount.root() && name == crate::session::commits::LOSSES_XATTR_NAME {
             return self.commits.describe_losses().map(Bytes::from).ok_or(Error::from_errno(libc::ENODATA));
         }
+        if name == super::control::STATUS_XATTR_NAME {
+            return Box::pin(self.encode_status()).await;
+        }
         let is_acl = AclKind::from_xattr_name(name).is_some();
         if is_acl {
             self.attributes.prepare_acl_reply(&self.caller, inode).await;

@@ -15,8 +15,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use fuser::FileHandle;
-use logmerge_fs::{Bytes, Caller, Error, File, FileSystem, InodeNumber, LockMode, Result};
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_fs::{Bytes, File, FileSystem, InodeNumber, LockMode, MapperId, Result};
+use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use rustix::thread::CapabilitySet;
 
@@ -27,7 +27,7 @@ use self::writebacks::Writebacks;
 use crate::file_cache::{CacheHandle, FileCaches};
 use crate::handles::HandleTable;
 use crate::linux::encoded_reply::EncodedReply;
-use crate::linux::process::{ThreadStatistics, ThreadStatus, has_own_user_ids};
+use crate::linux::process::{ProcessIds, ThreadStatistics, ThreadStatus, has_own_user_ids};
 use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
 
@@ -49,8 +49,7 @@ pub struct OpenFiles {
     handles: HandleTable<Arc<OpenFile>>,
     /// The handle from each thread's last OPEN for writing, while it is in `handles`.
     last_opened_handles: [Mutex<HashMap<u32, FileHandle>>; OPENER_SHARD_COUNT],
-    /// Processes whose next `fsync` fails, because a fence discarded a change by one of their threads.
-    processes_with_losses: Mutex<HashSet<u32>>,
+    pub process_ids: ProcessIds,
     /// Whether the kernel can map a file that is open for direct I/O.
     has_direct_io_mmap: AtomicBool,
     may_trace_every_caller: bool,
@@ -66,7 +65,7 @@ impl OpenFiles {
             writebacks: Arc::new(Writebacks::new(watchdog.clone())),
             handles: HandleTable::new(),
             last_opened_handles: Default::default(),
-            processes_with_losses: Mutex::default(),
+            process_ids: ProcessIds::default(),
             has_direct_io_mmap: AtomicBool::new(false),
             may_trace_every_caller: rustix::thread::capabilities(None)
                 .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_PTRACE)),
@@ -140,36 +139,15 @@ impl OpenFiles {
     }
 
     pub async fn sync_file(&self, file_system: &FileSystem, handle: FileHandle) -> Result<()> {
-        let mut caller @ Caller { id: thread_id, .. } = file_system.caller();
+        let (open_file, file) = self.get_current_file(file_system, handle).await?;
+        let thread_id = file_system.caller().id;
         // A kernel thread runs an AIO `fsync`. The opener is its probable submitter, whose lost changes it must report.
-        if thread_id == 0 || ThreadStatistics::read(thread_id).has_flag(libc::PF_KTHREAD) {
-            caller.id = self.handles.inspect(handle, |open_file| open_file.opener_id)?;
-        }
-        let file_system = &file_system.with_caller(caller);
-        self.report_process_loss(
-            file_system,
-            self.get_current_file(file_system, handle).await?.1.sync().await,
-        )
+        let is_kernel_thread = thread_id == 0 || ThreadStatistics::read(thread_id).has_flag(libc::PF_KTHREAD);
+        if is_kernel_thread { &open_file.file } else { &file }.sync().await.map(drop)
     }
 
-    /// Completes an `fsync`. The library reports losses by thread; this extends them to the whole process.
-    pub fn report_process_loss<T>(&self, file_system: &FileSystem, commit_result: Result<T>) -> Result<()> {
-        let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
-        let mut processes = self.processes_with_losses.lock();
-        let process_ids = file_system.take_processes_with_losses();
-        if !process_ids.is_empty() {
-            processes.extend(process_ids);
-            processes.retain(|process_id| get_process_id(*process_id).is_some());
-        }
-        if !processes.is_empty()
-            && let Some(process_id) = get_process_id(file_system.caller().id)
-            && processes.remove(&process_id)
-        {
-            return Err(Error::new(
-                libc::EIO,
-                format!("a fence discarded changes (process_id={process_id})"),
-            ));
-        }
-        commit_result.map(drop)
+    /// The threads of a process share its mappings.
+    pub fn get_mapper_id(&self, file_system: &FileSystem) -> MapperId {
+        MapperId(self.process_ids.get_process_id(file_system.caller().id))
     }
 }

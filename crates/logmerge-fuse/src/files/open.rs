@@ -75,11 +75,11 @@ impl OpenFiles {
                 && !self.has_direct_io_mmap(),
         };
         if kind.is_mappable() {
-            file.allow_page_writes();
+            file.allow_page_writes(self.get_mapper_id(file_system)).await?;
         }
         // Its mappings can use pages that no READ has filled.
         if kind.is_buffered_writer {
-            file.record_page_read();
+            file.record_page_read(|| self.get_mapper_id(file_system));
         }
         let cache = CacheHandle::register(cached_file, kind, opener_id).await?;
         let keeps_pages = cache.finish_open(attributes.size_bytes).await?;
@@ -90,10 +90,8 @@ impl OpenFiles {
         let is_being_written = || {
             cache.has_local_writer() || cache.is_contended() && is_recently_modified(file_system, attributes)
         };
-        // A descriptor that has lost a lock would get the cached pages too, without a request that could fail.
-        let avoids_page_cache = || is_being_written() || file.has_handle_with_lost_lock();
         let uses_page_cache =
-            kind.is_buffered_writer || !(is_writable || self.has_direct_io_mmap() && avoids_page_cache());
+            kind.is_buffered_writer || !(is_writable || self.has_direct_io_mmap() && is_being_written());
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
         // The FLUSH of a writable handle reports its lost writes.

@@ -63,7 +63,7 @@ impl OpenFiles {
                     .get_current_file(file_system, handle)
                     .await?
                     .1
-                    .read_slices(offset, length, mode)
+                    .read_pages(offset, length, mode)
                     .await?;
                 let read_length: usize = slices.iter().map(Bytes::len).sum();
                 open_file.cache.check_no_late_zeroing(offset..offset + read_length as u64).await?;

@@ -7,9 +7,7 @@
 use std::sync::Arc;
 
 use fuser::{FileHandle, WriteFlags};
-use logmerge_fs::{
-    Bytes, Caller, Error, FileSystem, InodeNumber, LockMode, Result, WriteMode, WritePosition,
-};
+use logmerge_fs::{Bytes, Error, FileSystem, InodeNumber, LockMode, Result, WriteMode, WritePosition};
 
 use super::OpenFiles;
 use super::senders::{Sender, WriteOrigin};
@@ -92,7 +90,7 @@ impl OpenFiles {
             // A synchronous write reports losses as `fsync` does. It must then have no effect, since its caller may repeat it.
             let fence_count = file_system.fence_count();
             if is_synchronous {
-                self.report_process_loss(file_system, file_system.report_earlier_losses(inode))?;
+                file_system.report_earlier_losses(inode)?;
             }
             let check_no_new_fence = || match is_synchronous && file_system.fence_count() != fence_count {
                 true => Err(Error::from_errno(libc::ERESTART)),
@@ -121,7 +119,7 @@ impl OpenFiles {
         let commit = may_continue.then(|| change.record_commit());
         // The kernel sends no FSYNC for a direct write.
         if is_synchronous {
-            self.report_process_loss(file_system, Box::pin(file.sync()).await)?;
+            Box::pin(file.sync()).await?;
         }
         drop(commit);
         change.finish_write(bytes, true_offset, request.has_flag(libc::O_APPEND)).await;
@@ -168,8 +166,8 @@ impl OpenFiles {
         let open_file = self.handles.inspect(request.handle, Arc::clone)?;
         let fence_count = open_file.cache.get_page_fence_count().unwrap_or(file_system.fence_count());
         let writeback = Writeback {
-            // The thread that causes a writeback need not be the one that has modified the pages.
-            file: open_file.file.with_caller(Caller::default()),
+            // The thread that causes a writeback need not be the one that has modified the pages, so it acts for the opener.
+            file: open_file.file.clone(),
             data: request.data,
             mode: WriteMode::Writeback { offset: request.offset, fence_count },
         };

@@ -2,7 +2,7 @@
 
 use std::ffi::OsStr;
 
-use fuser::{FopenFlags, OpenAccMode, OpenFlags};
+use fuser::{FopenFlags, OpenFlags};
 use logmerge_fs::{CreateOptions, Error, FileSystem, InodeNumber, Result};
 
 use super::KernelNames;
@@ -42,12 +42,6 @@ impl KernelNames {
         let attributes = caller.get_attributes(inode).await?;
         self.attributes.prepare_open_reply(caller.caller().id, attributes).await;
         self.attributes.recheck_access(caller, inode, to_access_mask(flags)).await?;
-        if flags.acc_mode() == OpenAccMode::O_RDWR {
-            caller.check_new_page_writer(inode).await?;
-        }
-        if flags.acc_mode() != OpenAccMode::O_WRONLY {
-            caller.record_input(inode)?;
-        }
         let mut reply = self.files.open_file(caller, file, &attributes, flags).await?;
         self.finish_open(caller, &mut reply);
         Ok(reply)

@@ -50,7 +50,7 @@ impl MountCommits {
         directory: InodeNumber,
     ) -> logmerge_fs::Result<()> {
         self.files.writebacks.wait_for_all_deferred_writes().await;
-        self.files.report_process_loss(caller, caller.sync_inode(directory).await)
+        caller.sync_inode(directory).await.map(drop)
     }
 
     /// The value of [`LOSSES_XATTR_NAME`].
@@ -145,6 +145,6 @@ impl MountCommits {
         {
             return Ok(());
         }
-        self.files.report_process_loss(caller, caller.sync_file_system().await)
+        caller.sync_file_system().await.map(drop)
     }
 }

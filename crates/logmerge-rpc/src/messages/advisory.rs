@@ -1,7 +1,7 @@
 //! `flock` and `fcntl` locks.
 
 use std::collections::BTreeMap;
-use std::ops::Bound::{Excluded, Included};
+use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use logmerge_format::InodeNumber;
 use serde::{Deserialize, Serialize};
@@ -16,6 +16,8 @@ pub struct AdvisoryLock {
     /// Unique within a client.
     pub owner: u64,
     pub process_id: u32,
+    /// Its changes are refused if the lock is lost.
+    pub uid: u32,
     pub first_byte: u64,
     pub last_byte: u64,
     pub is_exclusive: bool,
@@ -58,7 +60,7 @@ pub enum AdvisoryAction {
 type LockKey = (InodeNumber, bool, u64, u64);
 
 /// The locks of one client. Those of one owner are disjoint.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct AdvisoryLockSet(BTreeMap<LockKey, AdvisoryLock>);
 
 impl AdvisoryLockSet {
@@ -81,6 +83,38 @@ impl AdvisoryLockSet {
         let following = self.0.range(first_key..).take_while(move |(key, _)| **key <= last_key);
         let candidates = self.0.range(..first_key).next_back().into_iter().chain(following);
         candidates.map(|(_, held)| *held).filter(move |held| held.overlaps_with_same_owner(&lock))
+    }
+
+    /// Whether the owner of `lock` holds all of it, or a stronger lock.
+    pub fn contains_lock(&self, lock: AdvisoryLock) -> bool {
+        self.iter_owner_locks(lock).any(|held| {
+            held.first_byte <= lock.first_byte
+                && held.last_byte >= lock.last_byte
+                && held.is_exclusive >= lock.is_exclusive
+        })
+    }
+
+    pub fn has_inode(&self, inode: InodeNumber) -> bool {
+        self.0.range((inode, false, 0, 0)..).next().is_some_and(|(_, held)| held.inode == inode)
+    }
+
+    pub fn iter_inodes(&self) -> impl Iterator<Item = InodeNumber> {
+        let find_next = |inode: &InodeNumber| {
+            let mut following = self.0.range((Excluded((*inode, true, u64::MAX, u64::MAX)), Unbounded));
+            following.next().map(|(_, held)| held.inode)
+        };
+        std::iter::successors(self.0.values().next().map(|held| held.inode), find_next)
+    }
+
+    /// The locks that conflict with `lock`, except those of `ignored_owner`.
+    pub fn iter_conflicts(
+        &self,
+        lock: AdvisoryLock,
+        ignored_owner: Option<u64>,
+    ) -> impl Iterator<Item = AdvisoryLock> {
+        let owners = self.iter_owners(lock).filter(move |owner| Some(*owner) != ignored_owner);
+        let overlapping = owners.flat_map(move |owner| self.iter_owner_locks(AdvisoryLock { owner, ..lock }));
+        overlapping.filter(move |other| other.is_exclusive || lock.is_exclusive)
     }
 
     /// The owners that have a lock with the inode and family of `lock`.

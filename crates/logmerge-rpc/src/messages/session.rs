@@ -56,6 +56,9 @@ pub struct SessionReport {
     /// Of the oldest commit record that the client has sent and has no outcome of.
     pub first_pending_transaction: Option<u64>,
     pub advisory_locks: Vec<AdvisoryLock>,
+    /// If set, `advisory_locks` were held under this id, and the client reclaims them.
+    pub fenced_client_id: Option<ClientId>,
+    pub refusals: Vec<Refusal>,
     /// Credit received and not yet returned, whether it is spent or not.
     pub credit: Credit,
     pub store_stall: Option<StoreStall>,
@@ -109,6 +112,8 @@ pub enum ClientMessage {
     SetStoreStall(Option<StoreStall>),
     /// The result of the client's latest probe of all stores. It only affects the status.
     SetUnreachableStores(Vec<StoreId>),
+    /// Replaces the `refusals` of the report. It only affects the status.
+    SetRefusals(Vec<Refusal>),
     Advisory(ClientAdvisoryMessage),
     /// Answers `RotationAnnounced` when the client's earlier changes are committed.
     RotationPrepared,
@@ -134,6 +139,8 @@ pub enum ServerMessage {
         raft_index: u64,
         leader_time: HybridTime,
         position: WitnessRecord,
+        /// The reclaimed locks that the client does not get back.
+        lost_locks: Vec<AdvisoryLock>,
     },
     /// The log lacks `last_position` and no rollback accounts for it, so the cluster was restored from a backup. The ids that
     /// the client knows may have been issued again, and it must not rejoin.

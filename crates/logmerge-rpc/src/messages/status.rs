@@ -3,11 +3,12 @@
 use logmerge_format::{ClientId, InodeNumber, StoreId};
 use serde::{Deserialize, Serialize};
 
-use super::{ServerCondition, ServerId, ShardLoad, StoreMembership};
+use super::{RefusalReason, ServerCondition, ServerId, ShardLoad, StoreMembership};
 
 pub const MAX_CONTENDED_DIRECTORIES: usize = 10;
 pub const MAX_BLOCKING_CLIENTS: usize = 10;
 pub const MAX_STORE_PARTITIONS: usize = 10;
+pub const MAX_CLIENT_REFUSALS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
@@ -24,6 +25,7 @@ pub struct ClusterStatus {
     /// The number of registered clients.
     pub clients: u64,
     pub blocking_clients: Vec<BlockingClient>,
+    pub refusals: Vec<ClientRefusal>,
     pub backlog: BacklogStatus,
     pub main_tree: MainTreeStatus,
     pub space: SpaceStatus,
@@ -47,6 +49,15 @@ pub struct ClusterStatus {
     pub stores: Vec<StoreStatus>,
     pub store_partitions: Vec<StorePartition>,
     pub refused_peers: Vec<RefusedPeer>,
+}
+
+/// A uid that can change nothing through one client.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientRefusal {
+    pub client_id: ClientId,
+    pub client_name: String,
+    pub uid: u32,
+    pub reason: RefusalReason,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -12,6 +12,8 @@ use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, AdvisoryLockSet, RequestId, ServerAdvisoryMessage,
 };
 
+use super::fenced_locks::{FencedLocks, Reclaim, Successor};
+
 #[derive(Default)]
 struct InodeLocks {
     held: BTreeMap<ClientId, AdvisoryLockSet>,
@@ -47,6 +49,7 @@ pub(crate) struct AdvisoryTable {
     inodes: BTreeMap<InodeNumber, InodeLocks>,
     /// The inodes on which each client holds a lock or is a watcher.
     client_inodes: BTreeSet<(ClientId, InodeNumber)>,
+    fenced_locks: FencedLocks,
     confirmations: BTreeMap<u64, PendingConfirmation>,
     last_confirmation_id: u64,
     messages: Vec<(ClientId, ServerAdvisoryMessage)>,
@@ -124,34 +127,65 @@ impl AdvisoryTable {
         action: AdvisoryAction,
         lock: AdvisoryLock,
     ) -> Option<(ClientId, AdvisoryLock)> {
-        let locks = self.inodes.entry(lock.inode).or_default();
-        let conflict =
-            locks.held.iter().filter(|_| action != AdvisoryAction::Unlock).find_map(|(&id, held)| {
-                let other_owners =
-                    held.iter_owners(lock).filter(|owner| (id, *owner) != (client_id, lock.owner));
-                let mut overlapping =
-                    other_owners.flat_map(|owner| held.iter_owner_locks(AdvisoryLock { owner, ..lock }));
-                Some((id, overlapping.find(|other| other.is_exclusive || lock.is_exclusive)?))
-            });
-        match (action, conflict) {
-            (AdvisoryAction::Test, Some(_)) => return conflict,
-            (AdvisoryAction::Lock, Some(_)) => {
-                locks.watchers.insert(client_id);
-                self.client_inodes.insert((client_id, lock.inode));
-                return conflict;
+        if action != AdvisoryAction::Unlock {
+            if let Some(conflict) = self.find_conflict(client_id, lock) {
+                if action == AdvisoryAction::Lock {
+                    self.inodes.entry(lock.inode).or_default().watchers.insert(client_id);
+                    self.client_inodes.insert((client_id, lock.inode));
+                }
+                return Some(conflict);
             }
-            _ => {}
+            self.fenced_locks.break_conflicting_locks(lock);
         }
         self.update_locks(client_id, lock.inode, |held| held.apply_action(action, lock));
         None
     }
 
+    fn find_conflict(&self, client_id: ClientId, lock: AdvisoryLock) -> Option<(ClientId, AdvisoryLock)> {
+        self.inodes.get(&lock.inode)?.held.iter().find_map(|(&id, held)| {
+            Some((id, held.iter_conflicts(lock, (id == client_id).then_some(lock.owner)).next()?))
+        })
+    }
+
+    fn list_client_inodes(&self, client_id: ClientId) -> Vec<InodeNumber> {
+        let keys = (client_id, InodeNumber(0))..=(client_id, InodeNumber(u64::MAX));
+        self.client_inodes.range(keys).map(|(_, inode)| *inode).collect()
+    }
+
+    /// Frees the locks of a fenced client, and keeps a copy for [`Self::reclaim_locks`].
+    pub fn fence_client(&mut self, client_id: ClientId) {
+        let copy_locks = |inode| Some((inode, self.inodes.get(&inode)?.held.get(&client_id)?.clone()));
+        let locks = self.list_client_inodes(client_id).into_iter().filter_map(copy_locks).collect();
+        self.fenced_locks.add_client(client_id, locks);
+        self.replace_client(client_id, &[]);
+    }
+
+    /// Grants those of `locks` that `fenced_id` held and that are not broken. Returns the others.
+    pub fn reclaim_locks(
+        &mut self,
+        fenced_id: ClientId,
+        successor: Successor,
+        locks: Vec<AdvisoryLock>,
+    ) -> Vec<AdvisoryLock> {
+        let Reclaim::Accepted { superseded_id } = self.fenced_locks.start_reclaim(fenced_id, successor)
+        else {
+            return locks;
+        };
+        if let Some(superseded_id) = superseded_id {
+            self.replace_client(superseded_id, &[]);
+        }
+        let (intact_locks, lost_locks): (Vec<_>, _) = locks.into_iter().partition(|lock| {
+            self.fenced_locks.is_intact(fenced_id, *lock)
+                && self.find_conflict(successor.client_id, *lock).is_none()
+        });
+        self.replace_client(successor.client_id, &intact_locks);
+        lost_locks
+    }
+
     /// Replaces all state of the client. A reported lock may conflict with another until its client repeats an
     /// unanswered unlock.
     pub fn replace_client(&mut self, client_id: ClientId, reported_locks: &[AdvisoryLock]) {
-        let entries =
-            self.client_inodes.range((client_id, InodeNumber(0))..=(client_id, InodeNumber(u64::MAX)));
-        for (_, inode) in Vec::from_iter(entries.copied()) {
+        for inode in self.list_client_inodes(client_id) {
             self.inodes.entry(inode).and_modify(|locks| _ = locks.watchers.remove(&client_id));
             self.update_locks(client_id, inode, |held| *held = AdvisoryLockSet::default());
         }

@@ -4,6 +4,7 @@ mod active_writers;
 mod advisory;
 mod contention;
 mod evaluation;
+mod fenced_locks;
 mod grant;
 mod holder_set;
 mod holders;
@@ -21,6 +22,7 @@ mod table;
 mod tests;
 
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
+pub(crate) use fenced_locks::Successor;
 pub(crate) use inode_users::InodeUserTable;
 pub(crate) use partition::PARTITION_COUNT;
 pub(crate) use reservation::UNREPORTED_CLIENTS;

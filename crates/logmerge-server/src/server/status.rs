@@ -100,6 +100,10 @@ impl Leader {
         for host in &mut status.unreachable_hosts {
             host.client_name.extend(find_name(host.client_id));
         }
+        status.refusals = self.sessions.list_refusals();
+        for refusal in &mut status.refusals {
+            refusal.client_name.extend(find_name(refusal.client_id));
+        }
         status.store_partitions = self.sessions.list_store_partitions();
         for partition in &mut status.store_partitions {
             partition.client_name.extend(find_name(partition.client_id));

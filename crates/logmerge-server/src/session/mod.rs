@@ -20,8 +20,8 @@ use futures::stream::FuturesUnordered;
 use logmerge_format::{ClientId, StoreId};
 use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
-    BlockingClient, ClientMessage, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS, ServerMessage,
-    StorePartition,
+    BlockingClient, ClientMessage, ClientRefusal, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS,
+    ServerMessage, StorePartition,
 };
 use logmerge_rpc::{PendingRotation, StreamReceiver, StreamSender, Transport};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
@@ -390,6 +390,11 @@ impl SessionService {
         clients.sort_by(|first, second| second.waited_seconds.total_cmp(&first.waited_seconds));
         clients.truncate(MAX_BLOCKING_CLIENTS);
         clients
+    }
+
+    /// Without the clients' names.
+    pub fn list_refusals(&self) -> Vec<ClientRefusal> {
+        self.context.state.lock().list_refusals()
     }
 
     pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {

@@ -10,7 +10,8 @@ use std::time::Duration;
 use logmerge_format::{ClientId, StoreId, TreeId};
 use logmerge_rpc::PendingRotation;
 use logmerge_rpc::messages::{
-    AdvisoryAction, ClientAdvisoryMessage, ClientMessage, ServerMessage, SessionReport, ShardMap, StoreStall,
+    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientRefusal, MAX_CLIENT_REFUSALS,
+    Refusal, ServerMessage, SessionReport, ShardMap, StoreStall,
 };
 use logmerge_runtime::{HashMap, Settings};
 use tokio::sync::mpsc;
@@ -18,7 +19,7 @@ use tokio::sync::mpsc;
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::lease::{SILENT_LEASE_LIMIT, SharedLease};
 use super::store_partitions::StorePartitions;
-use crate::locks::{AdvisoryRequest, AdvisoryTable};
+use crate::locks::{AdvisoryRequest, AdvisoryTable, Successor};
 use crate::shards::{AwaitedClient, check_request_count};
 
 /// Identifies one stream of one client.
@@ -83,6 +84,7 @@ struct ClientState {
     is_cut_off: bool,
     /// From the first blocking request of another client that its advisory locks refused, until the last is no longer repeated.
     advisory_wait: Range<Duration>,
+    refusals: Vec<Refusal>,
     /// The client has answered the last `RotationAnnounced`.
     is_prepared_for_rotation: bool,
 }
@@ -171,6 +173,7 @@ impl SoftState {
                 store_stall: None,
                 is_cut_off: false,
                 advisory_wait: Range::default(),
+                refusals: Vec::new(),
                 is_prepared_for_rotation: false,
             },
         );
@@ -181,7 +184,7 @@ impl SoftState {
         if let Some(client) = self.clients.remove(&client_id) {
             client.send_message(ServerMessage::Fenced { last_applied_transaction });
         }
-        self.advisory.replace_client(client_id, &[]);
+        self.advisory.fence_client(client_id);
         self.admission.remove_client(client_id);
         self.store_partitions.remove_client(client_id);
         self.mark_reported(client_id);
@@ -196,13 +199,14 @@ impl SoftState {
         }
     }
 
-    /// Makes `stream` the client's only stream, and replaces the client's state by `report`.
+    /// Makes `stream` the client's only stream, and replaces the client's state by `report`. Returns the locks that it
+    /// cannot reclaim.
     pub fn open_stream(
         &mut self,
         StreamId { client_id, stream_number }: StreamId,
         report: SessionReport,
         outgoing: mpsc::UnboundedSender<ServerMessage>,
-    ) -> Result<(), StreamError> {
+    ) -> Result<Vec<AdvisoryLock>, StreamError> {
         let client = self.clients.get_mut(&client_id).ok_or(StreamError::Fenced)?;
         if client.stream_number >= Some(stream_number) {
             return Err(StreamError::Superseded);
@@ -210,13 +214,33 @@ impl SoftState {
         client.stream_number = Some(stream_number);
         client.outgoing = Some(outgoing);
         client.deferred.clear();
+        client.refusals = report.refusals;
         client.announce_rotation(self.rotation.as_ref(), self.advanced_at);
         client.set_store_stall(report.store_stall, self.advanced_at);
         self.store_partitions.remove_client(client_id);
         self.admission.replace_client(client_id, report.credit);
-        self.advisory.replace_client(client_id, &report.advisory_locks);
+        let lost_locks = if let Some(fenced_id) = report.fenced_client_id {
+            let successor = Successor { client_id, stream_number };
+            self.advisory.reclaim_locks(fenced_id, successor, report.advisory_locks)
+        } else {
+            self.advisory.replace_client(client_id, &report.advisory_locks);
+            Vec::new()
+        };
         self.mark_reported(client_id);
-        Ok(())
+        Ok(lost_locks)
+    }
+
+    /// Without the clients' names.
+    pub fn list_refusals(&self) -> Vec<ClientRefusal> {
+        let refusals = self.clients.iter().flat_map(|(&client_id, client)| {
+            client.refusals.iter().map(move |&Refusal { uid, reason }| ClientRefusal {
+                client_id,
+                client_name: String::new(),
+                uid,
+                reason,
+            })
+        });
+        refusals.take(MAX_CLIENT_REFUSALS).collect()
     }
 
     fn mark_reported(&mut self, client_id: ClientId) {
@@ -300,6 +324,7 @@ impl SoftState {
                 self.store_partitions.replace_report(client_id, &store_ids, self.advanced_at)
             }
             ClientMessage::RotationPrepared => self.get_client(stream)?.is_prepared_for_rotation = true,
+            ClientMessage::SetRefusals(refusals) => self.get_client(stream)?.refusals = refusals,
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));

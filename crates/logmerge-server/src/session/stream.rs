@@ -164,7 +164,7 @@ impl<'a> Stream<'a> {
             lease.try_renew(context.get_time())
         };
         let (id, (sender, outgoing)) = (self.id, mpsc::unbounded_channel());
-        context.update_state(|state| state.open_stream(id, report, sender))?;
+        let lost_locks = context.update_state(|state| state.open_stream(id, report, sender))?;
         if !is_renewed {
             return Err(StreamError::NotRenewable);
         }
@@ -174,6 +174,7 @@ impl<'a> Stream<'a> {
             raft_index: context.cluster_state.applied_index(),
             leader_time,
             position,
+            lost_locks,
         })?;
         self.sender.send(&ServerMessage::ShardMap(context.shards.get_map()))?;
         Ok((lease, outgoing))

@@ -1,6 +1,8 @@
 //! Checks that a client's message is well formed, before it reaches the soft state.
 
-use logmerge_rpc::messages::{AdvisoryLock, ClientAdvisoryMessage, ClientMessage};
+use logmerge_rpc::messages::{
+    AdvisoryLock, ClientAdvisoryMessage, ClientMessage, MAX_REPORTED_REFUSALS, Refusal,
+};
 use logmerge_runtime::Settings;
 
 use super::admission::MAX_CREDIT_BYTES;
@@ -19,6 +21,13 @@ fn check_advisory_lock(AdvisoryLock { first_byte, last_byte, .. }: &AdvisoryLock
     Ok(())
 }
 
+fn check_refusals(refusals: &[Refusal]) -> Result<(), String> {
+    if refusals.len() > MAX_REPORTED_REFUSALS {
+        return Err(format!("too many refusals (count={}, limit={MAX_REPORTED_REFUSALS})", refusals.len()));
+    }
+    Ok(())
+}
+
 pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
     match message {
         ClientMessage::Open { lease, report, .. } => {
@@ -27,8 +36,10 @@ pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
                 .map_err(|error| error.to_string())?;
 
             report.advisory_locks.iter().try_for_each(check_advisory_lock)?;
+            check_refusals(&report.refusals)?;
             report.credit.iter().try_for_each(check_credit)
         }
+        ClientMessage::SetRefusals(refusals) => check_refusals(refusals),
         ClientMessage::RequestCredit { required_bytes, .. } => check_credit(required_bytes),
         ClientMessage::Advisory(ClientAdvisoryMessage::Advisory { lock, .. }) => check_advisory_lock(lock),
         ClientMessage::Advisory(ClientAdvisoryMessage::CancelLock { lock, retained, .. }) => {

@@ -40,10 +40,6 @@ impl Kernel for Mount {
             self.client.read(path).await.unwrap();
         }
     }
-
-    fn get_process_id(&self, _: u32) -> Option<u32> {
-        None
-    }
 }
 
 impl Mount {

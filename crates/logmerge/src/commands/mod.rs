@@ -11,6 +11,7 @@ pub mod generate;
 pub mod merge;
 pub mod mount;
 pub mod recover;
+pub mod resume;
 pub mod server;
 pub mod shard_server;
 pub mod status;

@@ -1,11 +1,13 @@
 //! `logmerge status`
 
+use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use logmerge_admin::{AdminClient, find_refusals, list_problems};
 use logmerge_rpc::messages::ClusterStatus;
 use logmerge_runtime::Settings;
 
+use crate::mount_control::{describe_refusal, read_mount_status};
 use crate::options::GlobalOptions;
 use crate::process::{print_json, print_line};
 use crate::progress::wait_with_progress;
@@ -13,22 +15,27 @@ use crate::status_text::{format_nodes, format_rollback, format_summary};
 
 const EXAMPLES: &str =
     "Exits 0 if a leader answered, whether or not the cluster is healthy. Bytes count one replica.
+With PATH it asks only that mount, needs no credentials, and exits 1 if the mount refuses a user's changes or does not answer.
 
 Examples:
   logmerge status
   logmerge status --json | jq .backlog.trees
+  logmerge status /mnt/shared || scontrol update nodename=$(hostname -s) state=drain reason=logmerge
   systemctl restart logmerge-store@0 && logmerge status --wait";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
+    /// A mount point on this node, whose status is shown instead of the cluster's
+    #[arg(conflicts_with = "wait")]
+    path: Option<PathBuf>,
     /// Print one JSON object
     #[arg(long)]
     json: bool,
     /// First wait until the cluster is healthy and no replica is moving, so that it is safe to stop a node
     #[arg(long)]
     wait: bool,
-    /// How long to wait for a leader
+    /// How long to wait for a leader, or for the mount
     #[arg(long, value_name = "DURATION", default_value = "10s", value_parser = humantime::parse_duration)]
     timeout: Duration,
 }
@@ -41,9 +48,12 @@ struct StatusReport {
 }
 
 pub async fn run(
-    Arguments { json, wait, timeout }: Arguments,
+    Arguments { path, json, wait, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
+    if let Some(path) = path {
+        return show_mount_status(&path, json, timeout).await;
+    }
     let transport = options.create_admin_transport()?;
     let (admin, settings) = (AdminClient::new(transport.clone(), timeout), &transport.config().settings);
     let result = if wait { wait_until_healthy(&admin, settings).await } else { admin.get_status().await };
@@ -63,6 +73,21 @@ pub async fn run(
     lines.extend(format_rollback(&status));
     lines.extend(format_nodes(&status).chain(problems.iter().map(|problem| format!("\n{problem}"))));
     print_line(lines.join("\n"))
+}
+
+async fn show_mount_status(path: &Path, json: bool, timeout: Duration) -> anyhow::Result<()> {
+    let result = read_mount_status(path, timeout).await;
+    match &result {
+        Ok(status) if json => print_json(status)?,
+        Err(error) if json => print_json(
+            &serde_json::json!({ "healthy": false, "refusals": [], "error": format!("{error:#}") }),
+        )?,
+        Ok(status) if status.healthy => print_line("The mount accepts every user's changes.")?,
+        Ok(status) => status.refusals.iter().map(describe_refusal).try_for_each(print_line)?,
+        Err(_) => {}
+    }
+    anyhow::ensure!(result?.healthy, "the mount refuses changes (path={path:?})");
+    Ok(())
 }
 
 /// The leader counts a stopped node as up for half a lease, so the cluster must stay healthy for longer than that.

@@ -199,16 +199,6 @@ impl ThreadStatus {
         Some(self.0.as_ref()?.tgid as u32)
     }
 
-    /// 0 if the parent is outside this PID namespace.
-    pub fn get_parent_id(&self) -> Option<u32> {
-        Some(self.0.as_ref()?.ppid as u32)
-    }
-
-    /// 0 if the session's leader is outside this PID namespace.
-    pub fn get_session_id(&self) -> Option<u32> {
-        Some(*self.0.as_ref()?.nssid.as_ref()?.first()? as u32)
-    }
-
     fn is_runnable(&self) -> bool {
         self.0.as_ref().is_some_and(|status| status.state.starts_with('R'))
     }
@@ -227,33 +217,25 @@ impl ThreadStatus {
     }
 }
 
-/// Both are `None` for a thread that has exited.
-#[derive(Clone, Copy)]
-pub struct ThreadMembership {
-    pub process_id: Option<u32>,
-    pub session_id: Option<u32>,
-}
-
-/// Caches the process and session of each thread, with the time at which they were read.
+/// Caches the process of each thread, with the time at which it was read.
 #[derive(Default)]
-pub struct ProcessIds(Mutex<HashMap<u32, (ThreadMembership, Instant)>>);
+pub struct ProcessIds(Mutex<HashMap<u32, (u32, Instant)>>);
 
 impl ProcessIds {
-    pub fn get_membership(&self, thread_id: u32) -> ThreadMembership {
+    /// Returns `thread_id` if that thread has exited.
+    pub fn get_process_id(&self, thread_id: u32) -> u32 {
         let mut by_thread = self.0.lock();
-        if let Some((membership, _)) =
+        if let Some((process_id, _)) =
             by_thread.get(&thread_id).filter(|entry| entry.1.elapsed() < PROCESS_ID_TTL)
         {
-            return *membership;
+            return *process_id;
         }
         if by_thread.len() >= MAX_CACHED_THREADS {
             by_thread.clear();
         }
-        let status = ThreadStatus::read(thread_id);
-        let membership =
-            ThreadMembership { process_id: status.get_process_id(), session_id: status.get_session_id() };
-        by_thread.insert(thread_id, (membership, Instant::now()));
-        membership
+        let process_id = ThreadStatus::read(thread_id).get_process_id().unwrap_or(thread_id);
+        by_thread.insert(thread_id, (process_id, Instant::now()));
+        process_id
     }
 }
 

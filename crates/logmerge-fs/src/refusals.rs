@@ -1,0 +1,204 @@
+//! A uid that lost something in a fence changes nothing through this client.
+//!
+//! Unlike a crash, a fence leaves programs running. Any later change may depend on what was lost, as `rm a` does on `cp a b`, and
+//! any process of that uid may make it. So all of the uid's changes are **refused**:
+//!
+//! - After a lost advisory lock, until that is unlocked or closed. Everyone's reads and writes of its inode fail too, since the
+//!   kernel's pages are shared with the holder.
+//! - After a lost operation or a changed answer, until the uid is **resumed**. No timeout would be sound.
+//!
+//! A refusal starts before the first operation that follows the fence, and is checked inside each operation.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use logmerge_client::{AdvisoryLock, Client};
+use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLockSet, Refusal, RefusalReason};
+use logmerge_runtime::LabeledGauges;
+use parking_lot::{Mutex, RwLock};
+
+use crate::file_system::Shared;
+use crate::{Error, ErrorKind, FileSystem, Result};
+
+/// For each fence.
+const MAX_LOGGED_LOCK_COUNT: usize = 100;
+
+#[derive(Default)]
+struct RefusalTable {
+    /// The refusals that only a resume ends.
+    until_resumed: BTreeSet<Refusal>,
+    /// By uid. No set is empty.
+    lost_locks: BTreeMap<u32, AdvisoryLockSet>,
+}
+
+impl RefusalTable {
+    fn iter_refusals(&self) -> impl Iterator<Item = Refusal> {
+        let for_locks = self.lost_locks.keys().map(|&uid| Refusal { uid, reason: RefusalReason::LostLock });
+        self.until_resumed.iter().copied().chain(for_locks)
+    }
+}
+
+pub(crate) struct Refusals {
+    /// Whether `table` has an entry. Without one, a check takes no lock.
+    is_active: AtomicBool,
+    table: RwLock<RefusalTable>,
+    /// What the log, the metric and the leader have been told. Held during each update, and so locked before the client's state.
+    published: Mutex<BTreeSet<Refusal>>,
+    gauges: LabeledGauges,
+    client: Client,
+}
+
+impl Refusals {
+    pub fn new(client: Client) -> Self {
+        let metrics = &client.transport().environment().metrics;
+        let gauges = metrics.register_metric("refused_uids", "1 for each uid whose changes are refused");
+        let (is_active, table, published) = Default::default();
+        Self { is_active, table, published, gauges, client }
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.is_active.load(Ordering::Acquire)
+    }
+
+    /// Must not be called inside an operation, or under a lock that an operation takes.
+    fn update_table(&self, update: impl FnOnce(&mut RefusalTable)) {
+        let mut published = self.published.lock();
+        let refusals = {
+            let mut table = self.table.write();
+            update(&mut table);
+            let refusals = BTreeSet::from_iter(table.iter_refusals());
+            self.is_active.store(!refusals.is_empty(), Ordering::Release);
+            refusals
+        };
+        let build_labels = |uid: &u32, reason: &RefusalReason| {
+            vec![("uid", uid.to_string()), ("reason", reason.to_string())]
+        };
+        for Refusal { uid, reason } in refusals.difference(&published) {
+            tracing::error!(uid, %reason, remedy = reason.describe_remedy(), "refusing changes");
+            self.gauges.get_or_create(&build_labels(uid, reason)).set(1);
+        }
+        for Refusal { uid, reason } in published.difference(&refusals) {
+            tracing::info!(uid, %reason, "a refusal has ended");
+            self.gauges.remove(&build_labels(uid, reason));
+        }
+        if *published != refusals {
+            self.client.report_refusals(refusals.iter().copied().collect());
+            *published = refusals;
+        }
+    }
+
+    /// Refuses the changes of `uids` until they are resumed.
+    pub fn refuse_uids(&self, uids: impl IntoIterator<Item = u32>, reason: RefusalReason) {
+        let refusals = uids.into_iter().map(|uid| Refusal { uid, reason });
+        self.update_table(|table| table.until_resumed.extend(refusals));
+    }
+
+    pub fn add_lost_locks(&self, locks: &[AdvisoryLock]) {
+        for AdvisoryLock { inode, uid, process_id, .. } in locks.iter().take(MAX_LOGGED_LOCK_COUNT) {
+            tracing::error!(%inode, uid, process_id, "a fence has ended a file lock");
+        }
+        self.update_table(|table| {
+            for lock in locks {
+                table.lost_locks.entry(lock.uid).or_default().apply_action(AdvisoryAction::Lock, *lock);
+            }
+        });
+    }
+
+    /// Call it when the owner of `unlocked` has unlocked that range, or has closed the file.
+    pub fn remove_lost_locks(&self, unlocked: AdvisoryLock) {
+        if self.check_inode(unlocked.inode).is_err() {
+            self.update_table(|table| {
+                table.lost_locks.retain(|_, locks| {
+                    locks.apply_action(AdvisoryAction::Unlock, unlocked);
+                    !locks.is_empty()
+                })
+            });
+        }
+    }
+
+    /// Fails if the changes of `uid` are refused.
+    pub fn check_uid(&self, uid: u32) -> Result<()> {
+        let find_refusal = || self.table.read().iter_refusals().find(|refusal| refusal.uid == uid);
+        let Some(Refusal { reason, .. }) = self.is_active().then(find_refusal).flatten() else {
+            return Ok(());
+        };
+        let message = format!("changes are refused after a fence (uid={uid}, reason={reason})");
+        Err(Error::with_kind(ErrorKind::Fenced, message))
+    }
+
+    /// Fails if `inode` has a lost lock.
+    pub fn check_inode(&self, inode: InodeNumber) -> Result<()> {
+        if self.is_active() && self.table.read().lost_locks.values().any(|locks| locks.has_inode(inode)) {
+            let message =
+                format!("a lock of the file was lost in a fence, and is not unlocked (inode={inode})");
+            return Err(Error::with_kind(ErrorKind::Fenced, message));
+        }
+        Ok(())
+    }
+
+    fn list_locked_inodes(&self) -> Vec<InodeNumber> {
+        let table = self.table.read();
+        table.lost_locks.values().flat_map(AdvisoryLockSet::iter_inodes).collect()
+    }
+}
+
+impl FileSystem {
+    /// The uids whose changes fail with `EIO` because of a fence, in order. Sends no request.
+    pub fn list_refusals(&self) -> Vec<Refusal> {
+        self.shared.refusals.published.lock().iter().copied().collect()
+    }
+
+    /// Accepts changes again: those of every uid if the [caller](Self::caller) is root, as it is by default, and otherwise its own.
+    /// Call it when no work continues that started before the fence. It does not end a [`RefusalReason::LostLock`].
+    pub fn resume(&self) {
+        self.resume_matching_uids(|uid| self.may_resume(uid));
+    }
+
+    /// Like [`resume`](Self::resume), for one uid. Fails with `EPERM` unless the caller has that uid or is root.
+    pub fn resume_uid(&self, uid: u32) -> Result<()> {
+        crate::error::ensure(self.may_resume(uid), libc::EPERM)?;
+        self.resume_matching_uids(|other| other == uid);
+        Ok(())
+    }
+
+    fn may_resume(&self, uid: u32) -> bool {
+        [0, uid].contains(&self.caller.uid)
+    }
+
+    fn resume_matching_uids(&self, is_resumed: impl Fn(u32) -> bool) {
+        self.shared.refusals.update_table(|table| {
+            self.shared.losses.resume_uids(&is_resumed);
+            table.until_resumed.retain(|refusal| !is_resumed(refusal.uid));
+        });
+    }
+
+    /// Returns when the lost locks of every file that has been closed so far are removed. The kernel reports the last `close` of a
+    /// file after that call has returned.
+    pub async fn wait_for_lost_lock_closes(&self) {
+        self.shared.wait_for_lost_lock_closes().await
+    }
+}
+
+impl Shared {
+    async fn wait_for_lost_lock_closes(&self) {
+        let inodes = self.refusals.list_locked_inodes();
+        if !inodes.is_empty() {
+            self.deliver_closes(&inodes).await;
+        }
+    }
+
+    /// Runs `attempt`, and repeats it once if a lost lock whose file is being closed may have failed it.
+    pub async fn retry_after_closes<T, F: Future<Output = Result<T>>>(
+        &self,
+        attempt: impl Fn() -> F,
+    ) -> Result<T> {
+        match attempt().await {
+            Err(error) if error.kind() == ErrorKind::Fenced => {
+                Box::pin(self.wait_for_lost_lock_closes()).await;
+                Box::pin(attempt()).await
+            }
+            result => result,
+        }
+    }
+}
