@@ -7,6 +7,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Key, LeafDelta, SegmentId};
 
 pub const MAX_BLOCK_BYTES: usize = 256 << 10;
+/// The space that a block occupies on a store beyond its length.
+pub const BLOCK_OVERHEAD_BYTES: u32 = 41;
 pub const MAX_SEGMENT_BLOCKS: u32 = 1 << 16;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

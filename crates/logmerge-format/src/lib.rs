@@ -21,7 +21,7 @@ pub use summary::*;
 pub use values::*;
 
 /// The version of a data directory that this build writes.
-pub const FORMAT_VERSION: u8 = 3;
+pub const FORMAT_VERSION: u8 = 4;
 /// The version in tree nodes, zone headers and block records, whose layouts are the same in every version.
 pub const BLOCK_FORMAT_VERSION: u8 = 1;
 

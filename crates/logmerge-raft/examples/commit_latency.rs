@@ -23,6 +23,7 @@ struct LargeCommands(imbl::Vector<Bytes>);
 impl StateMachine for LargeCommands {
     type Version1 = Self;
     type Version2 = Self;
+    type Version3 = Self;
     type Command = Bytes;
     type Output = ();
 

@@ -145,6 +145,12 @@ impl<S: StateMachine> ReplicaState<S> {
             Some(outputs)
         });
         let Some(outputs) = outputs else { return Ok(None) };
+        if let Some(divergence) = self.read().state.get_divergence() {
+            return Err(io::Error::other(format!(
+                "{divergence}: this server has applied the log differently from the leader that wrote it. If the other \
+                 servers run, empty its data directory. Otherwise run the build that wrote the log"
+            )));
+        }
         self.publish_index();
         self.command_count.inc_by(batch.command_count);
         self.batch_count.inc();

@@ -22,7 +22,7 @@ use crate::restart_rule::{Activation, Phase};
 use crate::storage::{LogStore, SnapshotStore, Storage, discard_files};
 use crate::task_scope::TaskScope;
 use crate::types::{LogId, Raft, RaftId, Report, to_position};
-use crate::{StateMachine, leader};
+use crate::{StateMachine, leader, upgrade};
 
 /// Several incarnations of each server.
 const MAX_KNOWN_SENDERS: usize = 64;
@@ -83,7 +83,13 @@ impl<S: StateMachine> Incarnation<S> {
             id,
             tasks: TaskScope::new(random.clone()),
             shared: shared.clone(),
-            initial_report: Report { id, generation, last_entry, phase: Phase::Waiting },
+            initial_report: Report {
+                id,
+                generation,
+                last_entry,
+                phase: Phase::Waiting,
+                has_served_state: upgrade::has_served_state(&storage, id.server_index),
+            },
             initial_log: LogSummary::new(&storage.applied, &storage.log),
             stop_reason: SetOnce::new(),
             lifecycle: Mutex::new(Lifecycle::Waiting(activation_sender)),
@@ -134,12 +140,15 @@ impl<S: StateMachine> Incarnation<S> {
                 node
             }
             approved = self.wait_for_formation() => {
-                let storage = enter_generation(storage, approved.formation.activation, false).await?;
+                let mut storage = enter_generation(storage, approved.formation.activation, false).await?;
                 let log_nonce = self.initial_log.generations.get_nonce(approved.formation.activation.log_generation);
                 if !approved.activate_voters(&self.shared, log_nonce).await {
                     return Ok(());
                 }
                 approved.append_entries(&self.shared, &storage.log).await?;
+                if storage.needs_upgrade {
+                    upgrade::replace_log_by_snapshot(self.shared.peers.transport.environment(), &mut storage).await?;
+                }
                 let node = self.start_raft(storage).await?;
                 node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
                 node
@@ -189,6 +198,7 @@ impl<S: StateMachine> Incarnation<S> {
                     generation: node.generation,
                     last_entry: node.log.get_last_log_id(),
                     phase,
+                    has_served_state: false,
                 }
             }
         }

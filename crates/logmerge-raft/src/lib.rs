@@ -23,6 +23,7 @@ mod storage;
 mod task_scope;
 mod timeouts;
 mod types;
+mod upgrade;
 
 pub use applied_state::StateReader;
 pub use feed::{FeedSource, NonVotingReplica};
@@ -31,6 +32,7 @@ pub use log_gaps::LogGaps;
 pub use replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+pub use upgrade::ReplayRules;
 
 /// See [`StateMachine::plan_deferred_change`].
 pub type DeferredChange<S> = Box<dyn FnOnce(&mut S)>;
@@ -39,8 +41,9 @@ pub type DeferredChange<S> = Box<dyn FnOnce(&mut S)>;
 pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The state as a snapshot of format version 1 stores it.
     type Version1: DeserializeOwned + Into<Self>;
-    /// Likewise for format version 2.
+    /// Likewise for format versions 2 and 3.
     type Version2: DeserializeOwned + Into<Self>;
+    type Version3: DeserializeOwned + Into<Self>;
     /// Logs of every format version are replayed as this type, so a stored command keeps its encoding and its effect.
     type Command: Serialize + DeserializeOwned + Send + 'static;
     type Output: Send + 'static;
@@ -58,6 +61,14 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// Applied like a command, in place of any committed ones that a rollback lost. Other nodes
     /// may have seen their outputs. `id_floor` exceeds that of every earlier rollback, lost ones included, by at least 2^40.
     fn apply_rollback(&mut self, _id_floor: u64) {}
+
+    /// Called before the replay of a log of an earlier format version.
+    fn set_replay_rules(&mut self, _rules: ReplayRules) {}
+
+    /// Returns the evidence that this state differs from the leader's. The replica then stops, and delivers no more outputs.
+    fn get_divergence(&self) -> Option<&str> {
+        None
+    }
 }
 
 /// The term of a [`Leadership`] has ended.

@@ -55,6 +55,8 @@ pub struct Report<Id: Ord, Position> {
     /// `None` for a lost disk; a formatted disk has an entry.
     pub last_entry: Option<Position>,
     pub phase: Phase<Id>,
+    /// The disk is of an earlier format version, whose servers may have diverged, and this server was the last to serve.
+    pub has_served_state: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,7 +104,7 @@ impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
     /// Returns `None` if every disk is empty.
     pub fn find_most_recent(&self) -> Option<&Report<Id, Position>> {
         let reports = self.reports.iter().filter(|report| report.last_entry.is_some());
-        reports.max_by_key(|report| (report.last_entry, report.id))
+        reports.max_by_key(|report| (report.last_entry, report.has_served_state, report.id))
     }
 
     /// Returns the servers that have a log, and have entered the generation of the most recent one.

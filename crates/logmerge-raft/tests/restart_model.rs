@@ -137,7 +137,13 @@ impl Server {
             Role::Coordinator(..) => Phase::Activating,
             _ => Phase::Active { voter_sets: self.get_last_entry().list_voter_sets() },
         };
-        Report { id: self.id, generation: self.disk.generation, last_entry: self.get_last_position(), phase }
+        Report {
+            id: self.id,
+            generation: self.disk.generation,
+            last_entry: self.get_last_position(),
+            phase,
+            has_served_state: false,
+        }
     }
 
     fn restart(&mut self) {

@@ -231,7 +231,7 @@ fn main() {
         has_blocks: false,
         failure_domain: None,
     });
-    apply_command(&mut state, Command::InitializeMap { stores: stores.collect() });
+    apply_command(&mut state, Command::plan_initial_map(stores.collect()));
     for _ in 0..CLIENT_COUNT {
         apply_command(&mut state, Command::RegisterClient { name: String::new(), lease: Duration::ZERO });
     }

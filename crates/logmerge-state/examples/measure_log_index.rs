@@ -109,7 +109,7 @@ impl Workload {
             has_blocks: false,
             failure_domain: None,
         };
-        self.apply_command(Command::InitializeMap { stores: vec![store] });
+        self.apply_command(Command::plan_initial_map(vec![store]));
         for _ in 0..CLIENT_COUNT {
             self.apply_command(Command::RegisterClient { name: String::new(), lease: Default::default() });
         }

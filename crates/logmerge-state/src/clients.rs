@@ -6,20 +6,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use imbl::{OrdMap, Vector};
+use imbl::{OrdMap, OrdSet, Vector};
 use logmerge_format::{BlockRef, ClientId, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence, TreeId};
-use logmerge_rpc::messages::{CommitOutcome, CommitRecord, SegmentBatch};
+use logmerge_rpc::messages::{CommitOutcome, CommitRecord, FenceRecord, SegmentBatch};
 use logmerge_runtime::HashSet;
 use serde::{Deserialize, Serialize};
 
 use super::{BATCH_SEGMENTS, ClusterState, EVENT_TARGET, Output, SegmentKind, WriteError, Writer, log_index};
-
-const MAX_CLIENTS: usize = 1 << 16;
-/// A commit needs at most 4: 1 GiB of 256-byte nodes. The others are batches whose reply was lost.
-pub(super) const MAX_OPEN_BATCHES: usize = 64;
-/// A longer name is truncated.
-const MAX_CLIENT_NAME_BYTES: usize = 256;
-pub(super) const MAX_FENCED_CLIENTS: usize = if cfg!(test) { 64 } else { 1 << 16 };
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Client {
@@ -40,7 +33,7 @@ struct Client {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Clients {
     registered: OrdMap<ClientId, Client>,
-    /// The last applied transaction of the most recently fenced clients that have one.
+    /// The last applied transaction of the most recently fenced clients.
     fenced: OrdMap<ClientId, u64>,
     /// The keys of `fenced`, oldest fence first.
     fence_order: Vector<ClientId>,
@@ -49,6 +42,15 @@ pub(super) struct Clients {
     max_sequence: Sequence,
     max_time: HybridTime,
     commit_count: u64,
+}
+
+/// The clients whose uncommitted changes an administrator's command has given up.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct Evictions {
+    /// Every client up to this one.
+    last_client_id: ClientId,
+    /// Further clients, which are registered or have a fence record.
+    client_ids: OrdSet<ClientId>,
 }
 
 impl Clients {
@@ -87,7 +89,32 @@ impl ClusterState {
         (ClientId(1)..=self.clients.last_client_id).contains(&client_id)
     }
 
-    /// Returns 0 if no record of the client has applied, or if the record of its fence has expired.
+    pub fn is_evicted(&self, client_id: ClientId) -> bool {
+        client_id <= self.evictions.last_client_id || self.evictions.client_ids.contains(&client_id)
+    }
+
+    pub(super) fn evict_client(&mut self, client_id: ClientId) {
+        if self.is_registered(client_id) || self.clients.fenced.contains_key(&client_id) {
+            self.evictions.client_ids.insert(client_id);
+        }
+    }
+
+    pub(super) fn evict_all_clients(&mut self) {
+        self.evictions = Evictions { last_client_id: self.clients.last_client_id, client_ids: OrdSet::new() };
+    }
+
+    /// `client_id` is not registered.
+    pub fn get_fence_record(&self, client_id: ClientId) -> FenceRecord {
+        match self.clients.fenced.get(&client_id).copied() {
+            None => FenceRecord::Forgotten,
+            Some(last_applied_transaction) if self.is_evicted(client_id) => {
+                FenceRecord::Evicted { last_applied_transaction }
+            }
+            Some(last_applied_transaction) => FenceRecord::Expired { last_applied_transaction },
+        }
+    }
+
+    /// A lower bound: it is also 0 if the record of the client's fence has expired. See [`Self::get_fence_record`].
     pub fn get_last_applied_transaction(&self, client_id: ClientId) -> u64 {
         match self.clients.registered.get(&client_id) {
             Some(client) => client.last_applied_transaction,
@@ -128,12 +155,14 @@ impl ClusterState {
         if self.cluster_map().groups.is_empty() {
             return Err("the cluster map is not initialized".to_owned());
         }
-        if self.clients.registered.len() >= MAX_CLIENTS {
-            return Err(format!("too many registered clients (limit={MAX_CLIENTS})"));
+        if self.clients.registered.len() >= self.limits.max_clients as usize {
+            return Err(format!("too many registered clients (limit={})", self.limits.max_clients));
         }
         self.clients.last_client_id.0 += 1;
-        let (client_id, name) =
-            (self.clients.last_client_id, &name[..name.floor_char_boundary(MAX_CLIENT_NAME_BYTES)]);
+        let (client_id, name) = (
+            self.clients.last_client_id,
+            &name[..name.floor_char_boundary(self.limits.max_client_name_bytes as usize)],
+        );
         let client = Client {
             name: name.into(),
             lease,
@@ -156,24 +185,23 @@ impl ClusterState {
         self.ledger.seal_writer(Writer::Client(client_id));
         let clients = &mut self.clients;
         clients.registered.remove(&client_id);
-        if last_applied_transaction > 0 {
-            clients.fenced.insert(client_id, last_applied_transaction);
-            clients.fence_order.push_back(client_id);
-        }
-        if clients.fence_order.len() > MAX_FENCED_CLIENTS
+        clients.fenced.insert(client_id, last_applied_transaction);
+        clients.fence_order.push_back(client_id);
+        while clients.fence_order.len() > self.limits.max_fenced_clients as usize
             && let Some(expired_client_id) = clients.fence_order.pop_front()
         {
             clients.fenced.remove(&expired_client_id);
+            self.evictions.client_ids.remove(&expired_client_id);
         }
-        let (raft_index, client_id) = (self.applied_index, client_id.0);
-        tracing::info!(target: EVENT_TARGET, event = "fence", raft_index, client_id, last_applied_transaction);
-        Output::Fenced { last_applied_transaction }
+        let raft_index = self.applied_index;
+        tracing::info!(target: EVENT_TARGET, event = "fence", raft_index, client_id = client_id.0, last_applied_transaction);
+        Output::Fenced(self.get_fence_record(client_id))
     }
 
     /// `client_id` is registered. At the limit on its open batches, the oldest is sealed.
     pub(super) fn allocate_client_segments(&mut self, client_id: ClientId) -> SegmentBatch {
         let first_ids = self.ledger.list_open_batches(Writer::Client(client_id));
-        if first_ids.len() >= MAX_OPEN_BATCHES {
+        if first_ids.len() >= self.limits.max_open_batches as usize {
             self.seal_client_segments(client_id, first_ids[1]);
         }
         self.ledger.allocate_segments(Writer::Client(client_id), BATCH_SEGMENTS)
@@ -245,7 +273,7 @@ impl ClusterState {
                 return Err(format!("base_tree is not the client's active tree (base_tree={tree_id})"));
             }
         };
-        log_index::check_summary(&record.summary)?;
+        log_index::check_summary(&record.summary, self.limits.max_commit_inodes)?;
         self.ledger.check_frees(SegmentKind::Data, &self.list_freed_extents(record))?;
 
         let root_id = record.root.block.id;

@@ -6,9 +6,13 @@
 //!    reads work on a clone, outside the lock.
 //! 3. Every server logs the events of each command that it applies, also when it replays its log after a
 //!    restart. `raft_index` identifies the repeats.
+//! 4. No outcome depends on a build's policy. [`Limits`] and the first placement arrive in commands, and a fix that changes
+//!    what a command does is a new command. A replica whose [digest](digest) differs from the leader's stops.
 
 mod clients;
+mod digest;
 mod ledger;
+mod limits;
 mod log_index;
 mod placement;
 mod recovery;
@@ -20,18 +24,21 @@ mod tests;
 mod trees;
 mod version_1;
 mod version_2;
+mod version_3;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
-use logmerge_raft::{DeferredChange, StateMachine};
+use logmerge_raft::{DeferredChange, ReplayRules, StateMachine};
 use logmerge_rpc::messages::{
-    ClusterMap, CommitOutcome, CommitRecord, SegmentBatch, ServerId, ShardMap, StoreMembership, View,
+    ClusterMap, CommitOutcome, CommitRecord, FenceRecord, SegmentBatch, ServerId, ShardMap, StoreMembership,
+    View,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
+pub use self::limits::{CutLimit, Limits};
 use self::placement::{FailureDomains, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
 pub use self::placement::{PlacementPlanner, ReconciledEpochs};
@@ -45,12 +52,12 @@ pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
 /// The `tracing` target of the events that the history checker reads.
 pub const EVENT_TARGET: &str = "logmerge::event";
 
-const BLOCK_OVERHEAD_BYTES: u64 = logmerge_store::BLOCK_OVERHEAD_BYTES as u64;
+const BLOCK_OVERHEAD_BYTES: u64 = logmerge_format::BLOCK_OVERHEAD_BYTES as u64;
 
 /// Stored in the Raft log, so a change appends a variant: see `version_1.rs`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
-    /// `InitializeMap`, without regard to hosts.
+    /// `InitializeMapVersion3`, without regard to hosts.
     InitializeMapVersion1 {
         stores: Vec<placement::version_1::StoreSpec>,
     },
@@ -105,8 +112,8 @@ pub enum Command {
         client_id: ClientId,
         record: Box<CommitRecord>,
     },
-    /// Creates the cluster map if there is none. Output: `Done`.
-    InitializeMap {
+    /// `InitializeMap`, with the groups that `assign_groups` returns.
+    InitializeMapVersion3 {
         stores: Vec<StoreSpec>,
     },
     /// Adds the store if it is new, and raises the epoch of its groups. Output: `Done`.
@@ -115,6 +122,28 @@ pub enum Command {
     SetShardLayout(ShardLayout),
     /// Output: `Done`.
     SetNeedsDiscardFence(bool),
+    /// Creates the cluster map if there is none. Output: `Done`.
+    InitializeMap {
+        stores: Vec<StoreSpec>,
+        groups: Vec<Vec<StoreId>>,
+    },
+    /// Output: `Done`.
+    SetLimits(Limits),
+    /// Output: `Digest`.
+    RecordDigest,
+    /// Stops the replica unless its last `RecordDigest` had this output. Output: `Done`.
+    CheckDigest(u64),
+    /// Makes the client's past or future fence a [`FenceRecord::Evicted`]. Output: `Done`.
+    EvictClient(ClientId),
+    /// `EvictClient`, for every client so far. Output: `Done`.
+    EvictAllClients,
+}
+
+impl Command {
+    /// Returns an `InitializeMap` that spreads the groups over `stores`.
+    pub fn plan_initial_map(stores: Vec<StoreSpec>) -> Self {
+        Self::InitializeMap { groups: placement::assign_groups(&stores, FailureDomains::new), stores }
+    }
 }
 
 #[derive(Debug, PartialEq)]
@@ -122,9 +151,7 @@ pub enum Output {
     Done,
     Registered(ClientId),
     /// Also the output of any command whose `client_id` is not registered.
-    Fenced {
-        last_applied_transaction: u64,
-    },
+    Fenced(FenceRecord),
     Committed(CommitOutcome),
     Segments(SegmentBatch),
     InodeGroup(InodeGroup),
@@ -133,6 +160,7 @@ pub enum Output {
     },
     Merge(MergeOutput),
     ServerId(ServerId),
+    Digest(u64),
     /// The command changed nothing, for this reason.
     Invalid(String),
 }
@@ -154,17 +182,22 @@ pub struct ClusterState {
     shard_servers: shard_servers::ShardServers,
     /// Clients may have cached the items of a discarded tree node.
     pub needs_discard_fence: bool,
+    limits: Limits,
+    evictions: clients::Evictions,
+    digests: digest::Digests,
 }
 
 impl StateMachine for ClusterState {
     type Version1 = version_1::ClusterState;
     type Version2 = version_2::ClusterState;
+    type Version3 = version_3::ClusterState;
     type Command = Command;
     type Output = Output;
 
     fn apply(&mut self, log_index: u64, command: Command) -> Output {
         self.applied_index = log_index;
         let output = self.execute_command(command).unwrap_or_else(Output::Invalid);
+        self.digests.add_output(&output);
         let segment_ids: Vec<u64> =
             self.ledger.take_freed_segments().into_iter().map(|segment_id| segment_id.0).collect();
         if !segment_ids.is_empty() {
@@ -181,6 +214,17 @@ impl StateMachine for ClusterState {
     fn apply_rollback(&mut self, id_floor: u64) {
         self.invalidate_lost_states(id_floor);
     }
+
+    fn set_replay_rules(&mut self, rules: ReplayRules) {
+        self.limits.cut_limit = match rules {
+            ReplayRules::Version2 => CutLimit::Version2,
+            ReplayRules::Version3 => CutLimit::Version3,
+        };
+    }
+
+    fn get_divergence(&self) -> Option<&str> {
+        self.digests.mismatch.as_deref()
+    }
 }
 
 impl ClusterState {
@@ -196,9 +240,7 @@ impl ClusterState {
             | Command::SealSegments { client_id, .. }
                 if !self.is_registered(client_id) =>
             {
-                return Ok(Output::Fenced {
-                    last_applied_transaction: self.get_last_applied_transaction(client_id),
-                });
+                return Ok(Output::Fenced(self.get_fence_record(client_id)));
             }
             Command::RegisterClient { name, lease } => {
                 return self.register_client(&name, lease).map(Output::Registered);
@@ -217,11 +259,16 @@ impl ClusterState {
             Command::MakeCut => return Ok(Output::Cut { cut_number: self.make_due_cut() }),
             Command::Merge(command) => return Ok(Output::Merge(round::apply_command(self, command))),
             Command::InitializeMapVersion1 { stores } => {
-                self.initialize_map(stores.into_iter().map(Into::into).collect(), |_| {
-                    FailureDomains::default()
-                })?;
+                let stores = Vec::from_iter(stores.into_iter().map(Into::into));
+                self.initialize_map(
+                    placement::assign_groups(&stores, |_| FailureDomains::default()),
+                    stores,
+                )?;
             }
-            Command::InitializeMap { stores } => self.initialize_map(stores, FailureDomains::new)?,
+            Command::InitializeMapVersion3 { stores } => {
+                self.initialize_map(placement::assign_groups(&stores, FailureDomains::new), stores)?;
+            }
+            Command::InitializeMap { stores, groups } => self.initialize_map(groups, stores)?,
             Command::RegisterStoreVersion1(store) => {
                 return self.execute_command(Command::RegisterStore(store.into()));
             }
@@ -230,13 +277,24 @@ impl ClusterState {
                 self.placement = Arc::new(self.placement.apply_changes(map_epoch, &changes)?);
             }
             Command::RegisterShardServer { address, process_nonce } => {
-                return self.shard_servers.register_server(&address, process_nonce).map(Output::ServerId);
+                return self
+                    .shard_servers
+                    .register_server(&address, process_nonce, &self.limits)
+                    .map(Output::ServerId);
             }
             Command::RemoveShardServer(server_id) => self.shard_servers.remove_server(server_id),
             Command::SetShardLayout(layout) => self.set_shard_layout(layout)?,
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
             Command::SetNeedsDiscardFence(is_needed) => self.needs_discard_fence = is_needed,
             Command::SweepLogIndex => self.log_index.request_sweep_step(),
+            Command::SetLimits(limits) if limits.max_open_batches < 2 => {
+                return Err(format!("max_open_batches is below 2 (limits={limits:?})"));
+            }
+            Command::SetLimits(limits) => self.limits = limits,
+            Command::RecordDigest => return Ok(Output::Digest(self.record_digest())),
+            Command::CheckDigest(digest) => self.digests.check_digest(self.applied_index, digest),
+            Command::EvictClient(client_id) => self.evict_client(client_id),
+            Command::EvictAllClients => self.evict_all_clients(),
         }
         Ok(Output::Done)
     }
@@ -246,22 +304,19 @@ impl ClusterState {
         Self { log_index: log_index::LogIndex::default(), ..self.clone() }
     }
 
-    fn initialize_map(
-        &mut self,
-        stores: Vec<StoreSpec>,
-        create_domains: fn(&Placement) -> FailureDomains,
-    ) -> Result<(), String> {
-        if !self.cluster_map().groups.is_empty() {
-            return Ok(());
-        } else if stores.is_empty() {
-            return Err("stores is empty".to_owned());
+    fn initialize_map(&mut self, groups: Vec<Vec<StoreId>>, stores: Vec<StoreSpec>) -> Result<(), String> {
+        if self.cluster_map().groups.is_empty() {
+            self.placement = Arc::new(Placement::new(stores, groups, self.cluster_map().epoch + 1)?);
         }
-        self.placement = Arc::new(Placement::new(stores, self.cluster_map().epoch + 1, create_domains));
         Ok(())
     }
 
     pub fn applied_index(&self) -> u64 {
         self.applied_index
+    }
+
+    pub fn limits(&self) -> &Limits {
+        &self.limits
     }
 
     pub fn cluster_map(&self) -> &ClusterMap {

@@ -28,6 +28,7 @@ impl ClusterState {
         };
         let previous_floor = std::mem::replace(&mut self.id_floor, id_floor);
 
+        self.evict_all_clients();
         let client_ids: Vec<ClientId> = self.get_clients().map(|(client_id, _)| client_id).collect();
         for client_id in client_ids {
             self.fence_client(client_id);

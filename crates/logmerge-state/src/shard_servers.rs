@@ -6,11 +6,7 @@ use imbl::OrdMap;
 use logmerge_rpc::messages::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::ClusterState;
-
-const MAX_SHARD_SERVERS: usize = 256;
-/// The longest host name, a colon and a port.
-const MAX_ADDRESS_BYTES: usize = 253 + 6;
+use super::{ClusterState, Limits};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Registration {
@@ -27,10 +23,16 @@ pub(super) struct ShardServers {
 
 impl ShardServers {
     /// Replaces the registration of an earlier process at `address`.
-    pub fn register_server(&mut self, address: &str, process_nonce: u64) -> Result<ServerId, String> {
-        if address.len() > MAX_ADDRESS_BYTES {
+    pub fn register_server(
+        &mut self,
+        address: &str,
+        process_nonce: u64,
+        limits: &Limits,
+    ) -> Result<ServerId, String> {
+        let Limits { max_address_bytes, max_shard_servers, .. } = *limits;
+        if address.len() > max_address_bytes as usize {
             return Err(format!(
-                "address is too long (length_bytes={}, limit_bytes={MAX_ADDRESS_BYTES})",
+                "address is too long (length_bytes={}, limit_bytes={max_address_bytes})",
                 address.len()
             ));
         }
@@ -39,8 +41,8 @@ impl ShardServers {
                 return Ok(server_id);
             }
             Some((&server_id, _)) => self.remove_server(server_id),
-            None if self.registered.len() >= MAX_SHARD_SERVERS => {
-                return Err(format!("too many shard servers (limit={MAX_SHARD_SERVERS})"));
+            None if self.registered.len() >= max_shard_servers as usize => {
+                return Err(format!("too many shard servers (limit={max_shard_servers})"));
             }
             None => {}
         }

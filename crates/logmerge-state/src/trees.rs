@@ -4,7 +4,7 @@
 //! id, a later commit is never in an earlier cut, and trees retire in id order.
 //!
 //! The trees of a cut can only be freed together, so their main tree copy must fit beside them. A cut is therefore
-//! made before any commit that would take the uncut trees past [`compute_cut_limit`]. Such a cut is not **due**: it
+//! made before any commit that would take the uncut trees past the [cut limit](crate::CutLimit). Such a cut is not **due**: it
 //! starts no round until the next `MakeCut`.
 
 use std::sync::Arc;
@@ -15,11 +15,6 @@ use logmerge_rpc::messages::{BacklogStatus, CommitRecord};
 use serde::{Deserialize, Serialize};
 
 use super::{ClusterState, EVENT_TARGET};
-
-/// A quarter of the merge reserve, as format version 3 defines it.
-fn compute_cut_limit(capacity_bytes: u64) -> u64 {
-    (capacity_bytes / 100 * 8).max(16 << 20).min(capacity_bytes / 2) / 4
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogTree {
@@ -239,7 +234,8 @@ impl ClusterState {
         let base_bytes = record.base_tree.map_or(0, |tree_id| self.trees.by_id[&tree_id].root.stored_bytes);
         let stored_bytes =
             self.trees.uncut_stored_bytes.wrapping_sub(base_bytes).saturating_add(record.root.stored_bytes);
-        let needs_cut = self.has_uncut_trees() && stored_bytes > compute_cut_limit(self.get_capacity_bytes());
+        let needs_cut =
+            self.has_uncut_trees() && stored_bytes > self.limits.cut_limit.compute_bytes(&self.placement);
         if needs_cut {
             self.make_cut();
         }

@@ -46,8 +46,7 @@ impl From<ClusterState> for super::ClusterState {
             ledger: state.ledger,
             main_root: state.main_root,
             round: state.round,
-            shard_map: Default::default(),
-            shard_servers: Default::default(),
+            ..Self::default()
         }
     }
 }

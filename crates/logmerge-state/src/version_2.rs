@@ -46,6 +46,7 @@ impl From<ClusterState> for super::ClusterState {
             round: state.round,
             shard_map: state.shard_map,
             shard_servers: state.shard_servers,
+            ..Self::default()
         }
     }
 }

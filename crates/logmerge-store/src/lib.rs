@@ -15,4 +15,3 @@ mod tests;
 pub use client::{BlockClient, SegmentAllocator, SegmentWriter};
 pub use error::StoreError;
 pub use node::{StoreNode, StoreOptions};
-pub use storage::BLOCK_OVERHEAD_BYTES;

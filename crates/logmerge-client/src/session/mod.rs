@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
-use logmerge_rpc::messages::{ClientMessage, ServerMessage};
+use logmerge_rpc::messages::{ClientMessage, FenceRecord, ServerMessage};
 use logmerge_rpc::{PendingRotation, Receiver, RpcError, Sender, Service};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -48,7 +48,7 @@ type LeaderHints = watch::Receiver<Option<u32>>;
 enum StreamEnd {
     Disconnected,
     Replaced(LeaderConnection),
-    Fenced { last_applied_transaction: u64 },
+    Fenced(FenceRecord),
 }
 
 /// Returns `None` unless the server answers `Ready`.
@@ -177,9 +177,9 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
     loop {
         let mut committer = AbortOnDropHandle::new(tokio::spawn(run_commits(shared.clone())));
         let (hint_sender, leader_hints) = watch::channel(None);
-        let last_applied_transaction = tokio::select! {
+        let fence_record = tokio::select! {
             biased;
-            last_applied_transaction = run_registration(&shared, connection, leader_hints) => last_applied_transaction,
+            fence_record = run_registration(&shared, connection, leader_hints) => fence_record,
             never = maintain_connections(&shared, &hint_sender) => match never {},
             never = self::store_stall::report_store_stalls(&shared) => match never {},
             never = self::store_probes::report_unreachable_stores(&shared) => match never {},
@@ -193,16 +193,12 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
         {
             let mut state = shared.state.lock();
             let client_id = state.client_id;
-            state.confirm_applied_records(last_applied_transaction);
+            state.confirm_applied_records(fence_record.get_last_applied_transaction().unwrap_or(0));
             state.reset_registration();
             if state.process.lifecycle() != Lifecycle::Running {
                 return state.advance_lifecycle(Lifecycle::Closed);
             }
-            tracing::warn!(
-                ?client_id,
-                last_applied_transaction,
-                "client was fenced; rejoining under a new id"
-            );
+            tracing::warn!(?client_id, ?fence_record, "client was fenced; rejoining under a new id");
         }
         shared.metrics.fences.inc();
         if let Some(listener) = shared.get_listener() {
@@ -214,12 +210,12 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
     }
 }
 
-/// Runs the streams of one client id. Returns its last applied transaction when it is fenced.
+/// Runs the streams of one client id. Returns when it is fenced.
 async fn run_registration(
     shared: &Shared,
     mut connection: LeaderConnection,
     mut leader_hints: LeaderHints,
-) -> u64 {
+) -> FenceRecord {
     let mut failure_count = 0;
     loop {
         let start_time = Instant::now();
@@ -227,7 +223,7 @@ async fn run_registration(
             run_stream(shared, Box::pin(choose_route(shared, connection)).await, &mut leader_hints).await;
         shared.state.lock().close_stream();
         connection = match end {
-            StreamEnd::Fenced { last_applied_transaction } => return last_applied_transaction,
+            StreamEnd::Fenced(record) => return record,
             StreamEnd::Replaced(connection) => connection,
             StreamEnd::Disconnected => {
                 let was_stable = start_time.elapsed() > shared.settings().lease / 10;
@@ -334,11 +330,11 @@ async fn run_stream(
                         tracing::error!("the cluster was restored to an earlier state; restart this client");
                         state.process.lease.end_after_fence();
                         state.advance_lifecycle(Lifecycle::Unregistering);
-                        return StreamEnd::Fenced { last_applied_transaction: 0 };
+                        return StreamEnd::Fenced(FenceRecord::Forgotten);
                     }
-                    Ok(ServerMessage::Fenced { last_applied_transaction }) => {
+                    Ok(ServerMessage::Fenced(record)) => {
                         state.process.lease.end_after_fence();
-                        return StreamEnd::Fenced { last_applied_transaction };
+                        return StreamEnd::Fenced(record);
                     }
                     end @ (Ok(ServerMessage::NotLeader { .. }) | Err(_)) => {
                         tracing::info!(server_index, ?end, "stream to the leader ended");

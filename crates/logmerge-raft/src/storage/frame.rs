@@ -6,7 +6,7 @@ use std::io;
 
 use crc_fast::{CrcAlgorithm, Digest};
 use logmerge_format::{FORMAT_VERSION, check_format_version};
-use logmerge_runtime::DiskFile;
+use logmerge_runtime::{Disk, DiskFile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -94,6 +94,14 @@ pub(super) fn read_format_version(file: &dyn DiskFile) -> io::Result<Option<u8>>
         return Ok(None);
     }
     read_bytes(file, &mut header, 0).map(|()| Some(header[3]))
+}
+
+/// Whether the file exists, and its first frame claims an earlier format version.
+pub(super) fn has_earlier_version(disk: &dyn Disk, file_name: &str) -> io::Result<bool> {
+    match disk.open_file(file_name).and_then(|file| read_format_version(&*file)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound || is_corruption(&error) => Ok(false),
+        result => Ok(result?.is_some_and(|version| (1..FORMAT_VERSION).contains(&version))),
+    }
 }
 
 /// Whether a valid frame starts at `start_offset` or anywhere after it.

@@ -12,6 +12,7 @@ const MAX_ALLOCATION_BYTES: usize = 1 << 20;
 impl StateMachine for Vec<u64> {
     type Version1 = Self;
     type Version2 = Self;
+    type Version3 = Self;
     type Command = u64;
     type Output = ();
 

@@ -59,11 +59,16 @@ struct Inner {
 pub(crate) struct LogStore(Arc<Inner>);
 
 impl LogStore {
-    pub(super) fn new(directory: DataDirectory, contents: LogContents, writer: SegmentWriter) -> Self {
+    /// Without a `writer`, every write fails.
+    pub(super) fn new(
+        directory: DataDirectory,
+        contents: LogContents,
+        writer: Option<SegmentWriter>,
+    ) -> Self {
         Self(Arc::new(Inner {
             directory,
             state: Mutex::new(MemoryState { contents, ..MemoryState::default() }),
-            writer: Mutex::new(Ok(writer)),
+            writer: Mutex::new(writer.ok_or_else(|| "the Raft log is read-only".to_owned())),
             obsolete_segments: Mutex::default(),
             removal_lock: Mutex::default(),
         }))

@@ -5,8 +5,8 @@
 //! discard all files, which makes an empty disk. The only server of a cluster has no peer to catch up from, so it
 //! refuses to start instead and changes nothing.
 //!
-//! Opening a directory of an earlier format rewrites its identity, which older builds then refuse, and its snapshot,
-//! so that no server sends an old one. Log records and commands decode alike in all versions.
+//! A directory of an earlier format stays unchanged until its server enters a generation. That rewrites its identity, which
+//! older builds then refuse. [`crate::upgrade`] replaces the rest. Log records and commands decode alike in all versions.
 
 mod directory;
 mod frame;
@@ -22,6 +22,7 @@ use std::io;
 use std::sync::Arc;
 
 pub(crate) use directory::DataDirectory;
+use frame::has_earlier_version;
 pub(crate) use frame::{decode_value, encode_value};
 use identity::IDENTITY_NAME;
 pub(crate) use identity::Identity;
@@ -30,7 +31,7 @@ pub(crate) use log_store::LogStore;
 use logmerge_format::FORMAT_VERSION;
 use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
-use segments::{LogEnd, SegmentWriter, read_segments};
+use segments::{LogEnd, SegmentWriter, get_segment_name, read_segments};
 use snapshot::SNAPSHOT_NAME;
 pub(crate) use snapshot::{ChunkPosition, Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
 
@@ -121,7 +122,7 @@ fn check_index(log_id: Option<LogId>) -> io::Result<()> {
 struct DiskContents<S> {
     applied: AppliedState<S>,
     snapshot: Option<Snapshot>,
-    has_old_snapshot_format: bool,
+    needs_upgrade: bool,
     log: LogContents,
     log_end: LogEnd,
 }
@@ -132,11 +133,16 @@ impl<S: StateMachine> DiskContents<S> {
         match SnapshotFile::open(directory) {
             Ok(file) => {
                 let version = file.read_format_version()?;
-                contents.has_old_snapshot_format = version != Some(FORMAT_VERSION);
+                contents.needs_upgrade = version != Some(FORMAT_VERSION);
                 contents.applied = match version {
                     Some(1) => {
                         let (meta, term, command_count, state): (_, _, _, S::Version1) = file.decode()?;
                         AppliedState { meta, term, command_count, state: state.into(), ..Default::default() }
+                    }
+                    Some(3) => {
+                        let AppliedState::<S::Version3> { meta, term, command_count, state, generations } =
+                            file.decode()?;
+                        AppliedState { meta, term, command_count, state: state.into(), generations }
                     }
                     Some(2) => {
                         let (meta, term, command_count, state, gaps): (_, _, _, S::Version2, LogGaps<_>) =
@@ -155,7 +161,9 @@ impl<S: StateMachine> DiskContents<S> {
                 contents.snapshot =
                     Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {
+                contents.needs_upgrade = has_earlier_version(&*directory.disk, &get_segment_name(0))?;
+            }
             Err(error) => return Err(error),
         }
         contents.log_end = read_segments(&*directory.disk, |mut payload| {
@@ -190,6 +198,10 @@ pub(crate) struct Storage<S> {
     pub snapshots: Arc<SnapshotStore>,
     /// The state in the snapshot.
     pub applied: AppliedState<S>,
+    /// The log continues a state of an earlier format version.
+    pub needs_upgrade: bool,
+    /// The identity is of an earlier format version too, and nothing has been written.
+    is_read_only: bool,
 }
 
 impl<S: StateMachine> Storage<S> {
@@ -203,7 +215,28 @@ impl<S: StateMachine> Storage<S> {
         if let Some(contents) = &contents {
             tolerate_corruption(identity, contents.log_end.verify(&*directory.disk))?;
         }
-        Self::open(directory, identity, log_size_bytes, generation.unwrap_or(0), contents)
+        match generation {
+            Some(generation) if has_earlier_version(&*directory.disk, IDENTITY_NAME)? => {
+                let DiskContents { applied, snapshot, needs_upgrade, mut log, .. } =
+                    contents.unwrap_or_default();
+                if let Some(record) = log.align_with_snapshot(applied.meta.last_log_id) {
+                    log.apply_record(record);
+                }
+                let log = LogStore::new(directory.clone(), log, None);
+                let snapshots = Arc::new(SnapshotStore::new(directory, snapshot));
+                Ok(Self {
+                    identity,
+                    log_size_bytes,
+                    generation,
+                    log,
+                    snapshots,
+                    applied,
+                    needs_upgrade,
+                    is_read_only: true,
+                })
+            }
+            _ => Self::open(directory, identity, log_size_bytes, generation.unwrap_or(0), contents),
+        }
     }
 
     /// Prepares the disk for writing. Without `contents`, discards its files first.
@@ -215,7 +248,7 @@ impl<S: StateMachine> Storage<S> {
         contents: Option<DiskContents<S>>,
     ) -> io::Result<Self> {
         let is_discarded = contents.is_none();
-        let DiskContents { applied, snapshot, has_old_snapshot_format, mut log, log_end } =
+        let DiskContents { applied, snapshot, needs_upgrade, mut log, log_end } =
             contents.unwrap_or_default();
         let writer = directory.modify(|disk| {
             remove_files(disk, TEMPORARY_SUFFIX)?;
@@ -232,17 +265,29 @@ impl<S: StateMachine> Storage<S> {
             }
             Ok(writer)
         })?;
-        let log = LogStore::new(directory.clone(), log, writer);
+        let log = LogStore::new(directory.clone(), log, Some(writer));
         let snapshots = Arc::new(SnapshotStore::new(directory, snapshot));
-        if has_old_snapshot_format {
-            snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?)?;
-        }
-        Ok(Self { identity, log_size_bytes, generation, log, snapshots, applied })
+        Ok(Self {
+            identity,
+            log_size_bytes,
+            generation,
+            log,
+            snapshots,
+            applied,
+            needs_upgrade,
+            is_read_only: false,
+        })
     }
 
     /// Stores the generation of `activation`, after discarding a disk that missed a generation or `has_diverged`. Blocks.
     pub fn enter_generation(mut self, activation: Activation, has_diverged: bool) -> io::Result<Self> {
         let directory = self.snapshots.directory.clone();
+        if self.is_read_only {
+            let Self { identity, log_size_bytes, generation, .. } = self;
+            drop(self);
+            directory.modify(|disk| identity.write_generation(disk, generation))?;
+            self = Self::load(directory.clone(), identity, log_size_bytes)?;
+        }
         if (has_diverged || activation.discards_disk(self.generation)) && self.log.get_last_log_id().is_some()
         {
             tracing::warn!(

@@ -18,7 +18,7 @@ const NAME_PREFIX: &str = "raft-log-";
 /// A segment is filled with zeros this far ahead, so that most syncs change no file system metadata.
 const PREALLOCATION_BYTES: u64 = 256 << 10;
 
-fn get_segment_name(number: u64) -> String {
+pub(super) fn get_segment_name(number: u64) -> String {
     format!("{NAME_PREFIX}{number:012}")
 }
 

@@ -45,6 +45,7 @@ impl HashChain {
 impl StateMachine for HashChain {
     type Version1 = Self;
     type Version2 = Self;
+    type Version3 = Self;
     type Command = Command;
     /// The command's value, and the prefix that it ends.
     type Output = (u64, Prefix);

@@ -149,10 +149,8 @@ pub enum ServerMessage {
     NotLeader {
         leader: Option<u32>,
     },
-    /// Ends the stream. `last_applied_transaction` is 0 if none applied or the record of it has expired.
-    Fenced {
-        last_applied_transaction: u64,
-    },
+    /// Ends the stream.
+    Fenced(FenceRecord),
     LeaseRenewed {
         sent_at: Duration,
         /// The leader's wall clock.
@@ -200,3 +198,25 @@ pub enum ServerMessage {
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));
 impl_from_variant!(ServerMessage::Advisory(ServerAdvisoryMessage));
+
+/// What the cluster remembers of a client that is no longer registered. `last_applied_transaction` is 0 if none applied.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum FenceRecord {
+    /// Its lease ended, or it closed.
+    Expired { last_applied_transaction: u64 },
+    /// An eviction, a rollback or a discard of lost metadata has given up its uncommitted changes.
+    Evicted { last_applied_transaction: u64 },
+    /// Any of its outstanding records may have applied.
+    Forgotten,
+}
+
+impl FenceRecord {
+    pub fn get_last_applied_transaction(self) -> Option<u64> {
+        match self {
+            Self::Expired { last_applied_transaction } | Self::Evicted { last_applied_transaction } => {
+                Some(last_applied_transaction)
+            }
+            Self::Forgotten => None,
+        }
+    }
+}

@@ -56,7 +56,7 @@ pub(super) async fn initialize_map(
             has_blocks: false,
             failure_domain: store.failure_domain.clone(),
         });
-        leadership.propose(Command::InitializeMap { stores: stores.collect() }).await?;
+        leadership.propose(Command::plan_initial_map(stores.collect())).await?;
     }
     Ok(())
 }

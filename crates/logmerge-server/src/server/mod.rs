@@ -3,6 +3,7 @@
 mod context;
 mod health;
 mod leader;
+mod limits;
 mod relay;
 mod repair;
 mod requests;
@@ -40,6 +41,8 @@ pub(crate) use self::witnesses::Witnesses;
 use crate::shards::ShardHost;
 use crate::{ClusterState, Command};
 
+/// A replay is verified up to the last digest: all but the last second of the log, at the default lease.
+const DIGESTS_PER_LEASE: u32 = 10;
 /// Of one connection.
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 /// Covers the default lease, and is far below the time after which a service manager kills the process.
@@ -259,12 +262,14 @@ impl Node {
                 self.remove_shard_servers(leadership).await?;
                 leadership.record_verification().await?;
             }
+            limits::update_limits(leadership).await?;
             let leader = Arc::new(Leader::start(self, witnesses.clone(), disk));
             tracing::info!(server_index = self.server_index, term = leadership.term(), "serving as leader");
             *self.leader.write() = Some(leader.clone());
             self.leader_started.notify_waiters();
             futures::try_join!(
                 leader.sweep_log_index(),
+                limits::log_digests(leadership, leader.lease() / DIGESTS_PER_LEASE),
                 leader.roster.monitor_members(),
                 self.serve_leadership_requests(&leader),
                 leader.shards.maintain_map(),

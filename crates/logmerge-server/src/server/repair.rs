@@ -115,6 +115,7 @@ impl Leader {
             self.leadership.propose(Command::ChangePlacement { map_epoch, changes }).await? == Output::Done;
         if is_applied {
             tracing::info!(epoch = map_epoch + 1, change_count, ?first_change, "placement changed");
+            super::limits::update_limits(&self.leadership).await?;
         }
         Ok(is_applied)
     }

@@ -9,6 +9,7 @@ use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse, WitnessRecord};
 use logmerge_state::{ClusterState, Command, MergeCommand, Output, StoreSpec};
 
+use super::limits::update_limits;
 use super::slow_leader::measure_quorum_round_trip;
 use super::store_probe::probe_stores;
 use super::{Leader, Node};
@@ -161,6 +162,7 @@ impl Leader {
                 self.check_store_address(store_id, &address)?;
                 let store = StoreSpec { store_id, address, capacity_bytes, has_blocks, failure_domain };
                 self.propose_command(Command::RegisterStore(store)).await?;
+                update_limits(&self.leadership).await.map_err(convert_not_leader)?;
                 let (epoch, response) =
                     self.leadership.read(|state| (state.cluster_map().epoch, build_map_response(state)));
                 tracing::info!(store_id = store_id.0, capacity_bytes, epoch, "store registered");
@@ -241,7 +243,7 @@ impl Leader {
             ServerRequest::FenceAllClients => {
                 let has_discarded_nodes =
                     self.leadership.read(|state| state.round.count_discarded_nodes() > 0);
-                self.sessions.fence_all_clients().await;
+                self.sessions.fence_all_clients().await.map_err(convert_not_leader)?;
                 self.propose_command(Command::SetNeedsDiscardFence(has_discarded_nodes)).await?;
                 ServerResponse::Done
             }
@@ -261,7 +263,7 @@ impl Leader {
                         "no client has had this id (client_id={client_id})"
                     )));
                 }
-                self.sessions.evict_client(client_id);
+                self.sessions.evict_client(client_id).await.map_err(convert_not_leader)?;
                 ServerResponse::Done
             }
             ServerRequest::RegisterShardServer { address, process_nonce } => {

@@ -32,7 +32,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
-pub(crate) use self::admission::compute_merge_reserve;
+pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
 use self::lease::{Lease, SharedLease};
 use self::relay_policy::RelayPolicy;
 use self::soft_state::SoftState;
@@ -137,12 +137,10 @@ impl Context {
     /// The client's locks are freed only after the fence applies, since its last commit may precede the fence.
     async fn fence_client(&self, client_id: ClientId) -> Result<(), NotLeader> {
         let output = self.leadership.propose(Command::FenceClient { client_id }).await?;
-        let Output::Fenced { last_applied_transaction } = output else {
-            unreachable!("FenceClient returned {output:?}")
-        };
+        let Output::Fenced(record) = output else { unreachable!("FenceClient returned {output:?}") };
         self.shards.notify_fence();
         self.leases.lock().remove(&client_id);
-        self.update_state(|state| state.remove_client(client_id, last_applied_transaction));
+        self.update_state(|state| state.remove_client(client_id, record));
         Ok(())
     }
 
@@ -243,6 +241,11 @@ impl SessionService {
             leadership,
         });
         registered.into_iter().for_each(|(client_id, lease)| context.add_client(client_id, lease));
+        for (&client_id, lease) in &*context.leases.lock() {
+            if context.leadership.read(|state| state.is_evicted(client_id)) {
+                lease.lock().stop_renewals();
+            }
+        }
         let timer_context = context.clone();
         let timers = tokio::spawn(async move {
             let Context { relay_policy, environment, .. } = &*timer_context;
@@ -268,19 +271,25 @@ impl SessionService {
         stream::serve_stream(&self.context, sender, receiver).await;
     }
 
-    /// Stops the client's renewals, so that it is fenced at expiry. Returns whether it is registered.
-    pub fn evict_client(&self, client_id: ClientId) -> bool {
-        self.context.get_lease(client_id).map(|lease| lease.lock().stop_renewals()).is_some()
+    /// Stops the client's renewals, so that it is fenced at expiry, and gives up its uncommitted changes.
+    pub async fn evict_client(&self, client_id: ClientId) -> Result<(), NotLeader> {
+        let eviction = self.context.leadership.propose(Command::EvictClient(client_id));
+        if let Some(lease) = self.context.get_lease(client_id) {
+            lease.lock().stop_renewals();
+        }
+        eviction.await.map(drop)
     }
 
     /// No client registers until all are fenced, so none passes a cached item on to one that has rejoined.
-    pub async fn fence_all_clients(&self) {
+    pub async fn fence_all_clients(&self) -> Result<(), NotLeader> {
         let context = &self.context;
         let _exclusion = context.registration_lock.write().await;
+        let eviction = context.leadership.propose(Command::EvictAllClients);
         context.leases.lock().values().for_each(|lease| lease.lock().stop_renewals());
         while !context.leases.lock().is_empty() {
             tokio::time::sleep(context.environment.settings.get_retry_base() / TIMER_TICKS_PER_LEASE).await;
         }
+        eviction.await.map(drop)
     }
 
     /// Makes the clients commit each change until they have new credentials. Fails if one has not committed its earlier changes

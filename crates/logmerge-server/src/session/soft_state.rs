@@ -10,8 +10,8 @@ use std::time::Duration;
 use logmerge_format::{ClientId, StoreId, TreeId};
 use logmerge_rpc::PendingRotation;
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientRefusal, MAX_CLIENT_REFUSALS,
-    Refusal, ServerMessage, SessionReport, ShardMap, StoreStall,
+    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientRefusal, FenceRecord,
+    MAX_CLIENT_REFUSALS, Refusal, ServerMessage, SessionReport, ShardMap, StoreStall,
 };
 use logmerge_runtime::{HashMap, Settings};
 use tokio::sync::mpsc;
@@ -180,9 +180,9 @@ impl SoftState {
     }
 
     /// Frees all that a client holds, once its fence is applied.
-    pub fn remove_client(&mut self, client_id: ClientId, last_applied_transaction: u64) {
+    pub fn remove_client(&mut self, client_id: ClientId, record: FenceRecord) {
         if let Some(client) = self.clients.remove(&client_id) {
-            client.send_message(ServerMessage::Fenced { last_applied_transaction });
+            client.send_message(ServerMessage::Fenced(record));
         }
         self.advisory.fence_client(client_id);
         self.admission.remove_client(client_id);

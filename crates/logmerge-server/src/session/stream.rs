@@ -50,15 +50,14 @@ pub(super) async fn serve_stream(
     let last_message = match error {
         StreamError::NotLeader(_) => ServerMessage::NotLeader { leader: None },
         StreamError::Fenced => {
-            let last_applied_transaction =
-                context.leadership.read(|state| state.get_last_applied_transaction(client_id));
+            let record = context.leadership.read(|state| state.get_fence_record(client_id));
             // The message acknowledges those commits.
-            if last_applied_transaction > stream.confirmed_transaction
+            if record.get_last_applied_transaction() > Some(stream.confirmed_transaction)
                 && context.witnesses.wait_until_recorded().await.is_err()
             {
                 return;
             }
-            ServerMessage::Fenced { last_applied_transaction }
+            ServerMessage::Fenced(record)
         }
         StreamError::Protocol(reason) => {
             return context.update_state(|state| state.evict_stream_client(stream.id, &reason));
@@ -79,7 +78,7 @@ async fn run_detached<T: Send + 'static, F: Future<Output = Result<T, NotLeader>
 
 fn convert_refusal(output: Output) -> StreamError {
     match output {
-        Output::Fenced { .. } => StreamError::Fenced,
+        Output::Fenced(_) => StreamError::Fenced,
         Output::Invalid(reason) => StreamError::Protocol(reason),
         output => unreachable!("a client command returned {output:?}"),
     }

@@ -28,8 +28,6 @@ use smallvec::SmallVec;
 use self::run::{Row, RowKey};
 use self::table::{Retention, Rewrite, Table};
 
-/// A run of a few bytes expands to as many as 65,536 rows, so the frame limit does not bound a commit's rows.
-const MAX_COMMIT_INODES: u64 = 1 << 24;
 /// A 56-byte entry in a map node that is 60% full.
 const TIME_ENTRY_BYTES: u64 = 96;
 /// The rows that one step of a sweep reads, in about half a millisecond.
@@ -99,7 +97,7 @@ pub struct Compaction {
     sweep: Sweep,
 }
 
-pub fn check_summary(summary: &CommitSummary) -> Result<(), String> {
+pub fn check_summary(summary: &CommitSummary, max_inode_count: u64) -> Result<(), String> {
     let mut inode_count = 0;
     for entry in &summary.entries {
         let Some((run, _)) = entry.get_inodes() else { continue };
@@ -111,8 +109,8 @@ pub fn check_summary(summary: &CommitSummary) -> Result<(), String> {
         }
         inode_count += u64::from(run.inode_count);
     }
-    if inode_count > MAX_COMMIT_INODES {
-        return Err(format!("too many inodes (inode_count={inode_count}, limit={MAX_COMMIT_INODES})"));
+    if inode_count > max_inode_count {
+        return Err(format!("too many inodes (inode_count={inode_count}, limit={max_inode_count})"));
     }
     Ok(())
 }

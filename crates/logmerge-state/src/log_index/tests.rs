@@ -38,7 +38,7 @@ impl Fixture {
             .map(|key| Item { key, sequence, value: value.clone() })
             .collect();
         let summary = copy_through_snapshot(&CommitSummary::from_items(&items));
-        check_summary(&summary).unwrap();
+        check_summary(&summary, u64::MAX).unwrap();
         self.index.insert_summary(TreeId(tree_id), sequence, &summary);
         // Views must be right before and after a compaction.
         if !sequence.is_multiple_of(7) {

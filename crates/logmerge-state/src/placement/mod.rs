@@ -60,7 +60,7 @@ pub struct Placement {
     pub map: ClusterMap,
     /// Includes the removed stores, so that a restart does not add one again.
     stores: BTreeMap<StoreId, StoreRecord>,
-    /// The bytes of one replica at which the first store is full.
+    /// The bytes of one replica at which the first store is full. No outcome depends on this field or the next.
     pub capacity_bytes: u64,
     /// The groups whose replicas could be on more hosts or in more failure domains.
     pub colocated_group_count: u64,
@@ -77,39 +77,58 @@ fn compute_rank(store_id: StoreId, group_index: usize) -> u64 {
 }
 
 /// Returns the bytes of one replica of the whole file system at which a store is full.
-fn compute_capacity_limit(capacity_bytes: u64, group_count: u64) -> u64 {
+fn compute_capacity_limit(capacity_bytes: u64, group_count: u64, margin_percent: u128) -> u64 {
     let balanced_limit = (u128::from(capacity_bytes) * GROUP_COUNT as u128).checked_div(group_count.into());
-    let limit = balanced_limit.map_or(u128::MAX, |limit| limit * (100 - IMBALANCE_MARGIN_PERCENT) / 100);
+    let limit = balanced_limit.map_or(u128::MAX, |limit| limit * (100 - margin_percent) / 100);
     u64::try_from(limit).unwrap_or(u64::MAX).max(capacity_bytes)
 }
 
+/// Returns the stores of each group. Each store gets a share in proportion to its capacity, as far as the failure domains allow.
+///
+/// Logs up to format version 3 are replayed with this function, so a different assignment needs a new one.
+pub fn assign_groups(
+    stores: &[StoreSpec],
+    create_domains: fn(&Placement) -> FailureDomains,
+) -> Vec<Vec<StoreId>> {
+    let mut placement = Placement::default();
+    stores.iter().for_each(|store| placement.set_store(store.clone()));
+    let domains = create_domains(&placement);
+    let mut group_counts = Vec::from_iter(placement.count_groups());
+    let assign_group = |group_index| {
+        group_counts.sort_by_cached_key(|&(store_id, group_count)| {
+            let capacity_bytes = placement.stores[&store_id].capacity_bytes;
+            (compute_load(capacity_bytes, group_count + 1), compute_rank(store_id, group_index))
+        });
+        let mut stores = Vec::new();
+        while stores.len() < REPLICA_COUNT
+            && let Some((store_id, group_count)) = (group_counts.iter_mut())
+                .filter(|(store_id, _)| !stores.contains(store_id))
+                .min_by_key(|(store_id, _)| domains.compute_overlap(*store_id, &stores))
+        {
+            *group_count += 1;
+            stores.push(*store_id);
+        }
+        stores
+    };
+    (0..GROUP_COUNT).map(assign_group).collect()
+}
+
 impl Placement {
-    /// Gives each store a share of the groups in proportion to its capacity, as far as the failure domains allow. `stores`
-    /// is not empty.
-    pub fn new(stores: Vec<StoreSpec>, epoch: u64, create_domains: fn(&Self) -> FailureDomains) -> Self {
+    pub fn new(stores: Vec<StoreSpec>, groups: Vec<Vec<StoreId>>, epoch: u64) -> Result<Self, String> {
         let mut placement = Self::default();
         placement.map.epoch = epoch;
         stores.into_iter().for_each(|store| placement.set_store(store));
-        let domains = create_domains(&placement);
-        let mut group_counts = Vec::from_iter(placement.count_groups());
-        for group_index in 0..GROUP_COUNT {
-            group_counts.sort_by_cached_key(|&(store_id, group_count)| {
-                let capacity_bytes = placement.stores[&store_id].capacity_bytes;
-                (compute_load(capacity_bytes, group_count + 1), compute_rank(store_id, group_index))
-            });
-            let mut stores = Vec::new();
-            while stores.len() < REPLICA_COUNT
-                && let Some((store_id, group_count)) = (group_counts.iter_mut())
-                    .filter(|(store_id, _)| !stores.contains(store_id))
-                    .min_by_key(|(store_id, _)| domains.compute_overlap(*store_id, &stores))
-            {
-                *group_count += 1;
-                stores.push(*store_id);
-            }
-            placement.map.groups.push(PlacementGroup { epoch, stores, leaving_stores: Vec::new() });
+        if placement.stores.is_empty() || groups.is_empty() || groups.iter().any(Vec::is_empty) {
+            return Err("stores, groups or a group is empty".to_owned());
         }
+        groups.iter().flatten().try_for_each(|store_id| placement.get_store(*store_id).map(drop))?;
+        placement.map.groups.extend(groups.into_iter().map(|stores| PlacementGroup {
+            epoch,
+            stores,
+            leaving_stores: Vec::new(),
+        }));
         placement.update_derived_fields();
-        placement
+        Ok(placement)
     }
 
     /// Records a start of `store`, and raises the epoch of its groups. A new store joins without groups.
@@ -238,14 +257,18 @@ impl Placement {
         counts
     }
 
+    pub fn compute_capacity_bytes(&self, margin_percent: u128) -> u64 {
+        let limits = self.count_groups().into_iter().map(|(store_id, group_count)| {
+            compute_capacity_limit(self.stores[&store_id].capacity_bytes, group_count, margin_percent)
+        });
+        limits.min().unwrap_or(0)
+    }
+
     fn update_derived_fields(&mut self) {
         let members = self.stores.iter().filter(|(_, store)| store.membership != StoreMembership::Removed);
         self.map.store_addresses =
             members.map(|(&store_id, store)| (store_id, store.address.clone())).collect();
-        let limits = self.count_groups().into_iter().map(|(store_id, group_count)| {
-            compute_capacity_limit(self.stores[&store_id].capacity_bytes, group_count)
-        });
-        self.capacity_bytes = limits.min().unwrap_or(0);
+        self.capacity_bytes = self.compute_capacity_bytes(IMBALANCE_MARGIN_PERCENT);
         let (domains, active_stores) = (FailureDomains::new(self), self.list_active_stores());
         let is_colocated = |group: &&PlacementGroup| {
             group.stores.iter().any(|&store_id| domains.is_misplaced(store_id, &group.stores, &active_stores))

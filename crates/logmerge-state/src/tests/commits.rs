@@ -1,7 +1,6 @@
 use logmerge_format::InodeRun;
 
 use super::*;
-use crate::clients::{MAX_FENCED_CLIENTS, MAX_OPEN_BATCHES};
 
 /// Has the segments 0 to 15.
 const CLIENT: ClientId = ClientId(1);
@@ -94,10 +93,13 @@ fn record_built_on_a_refused_one_is_refused() {
 #[test]
 fn oldest_batch_is_sealed_at_the_limit_and_a_write_to_it_is_refused() {
     let (mut state, record) = create_state();
-    for _ in 0..MAX_OPEN_BATCHES {
+    for _ in 0..state.limits.max_open_batches as usize {
         state.apply_next_command(Command::AllocateSegments { client_id: CLIENT });
     }
-    assert_eq!(state.ledger.list_open_batches(Writer::Client(CLIENT)).len(), MAX_OPEN_BATCHES);
+    assert_eq!(
+        state.ledger.list_open_batches(Writer::Client(CLIENT)).len(),
+        state.limits.max_open_batches as usize
+    );
     assert_deduplicated(&mut state, record, Output::Committed(CommitOutcome::StaleEpoch));
 
     state.apply_next_command(Command::SealSegments { client_id: CLIENT, end_id: SegmentId(35) });
@@ -138,7 +140,10 @@ fn fence_keeps_committed_blocks_and_refuses_later_commands() {
         Command::Commit { client_id, record },
         Command::AllocateSegments { client_id },
     ] {
-        assert_eq!(state.apply_next_command(command), Output::Fenced { last_applied_transaction: 1 });
+        assert_eq!(
+            state.apply_next_command(command),
+            Output::Fenced(FenceRecord::Expired { last_applied_transaction: 1 })
+        );
     }
     let open_segment_ids = (0..64).filter(|id| state.ledger.get_writer(SegmentId(*id)).is_some());
     assert!(open_segment_ids.eq(16..32));
@@ -150,7 +155,8 @@ fn fence_keeps_committed_blocks_and_refuses_later_commands() {
 #[test]
 fn fence_records_expire_in_fence_order() {
     let (mut state, _) = create_state();
-    for client_id in (3..).map(ClientId).take(MAX_FENCED_CLIENTS) {
+    state.apply_next_command(Command::SetLimits(Limits { max_fenced_clients: 64, ..state.limits }));
+    for client_id in (3..).map(ClientId).take(64) {
         state.apply_next_command(Command::RegisterClient { name: String::new(), lease: Default::default() });
         let batch = state.ledger.allocate_segments(Writer::Client(client_id), 1);
         let record = state.build_record(1, None, build_root(SegmentId(batch.start), 0));
@@ -158,7 +164,64 @@ fn fence_records_expire_in_fence_order() {
         state.apply_next_command(Command::FenceClient { client_id });
     }
     state.apply_next_command(Command::FenceClient { client_id: CLIENT });
-    assert_eq!([1, 3, 4].map(|id| state.get_last_applied_transaction(ClientId(id))), [1, 0, 1]);
+    let expired = FenceRecord::Expired { last_applied_transaction: 1 };
+    assert_eq!(
+        [1, 3, 4].map(|id| state.get_fence_record(ClientId(id))),
+        [expired, FenceRecord::Forgotten, expired]
+    );
+}
+
+#[test]
+fn fence_record_shows_an_eviction_before_or_after_the_fence_and_a_client_without_commits() {
+    let evictions: [fn(&mut ClusterState); 3] = [
+        |state| _ = state.apply_next_command(Command::EvictClient(CLIENT)),
+        |state| _ = state.apply_next_command(Command::EvictAllClients),
+        |state| state.apply_rollback(1 << 50),
+    ];
+    let fence: fn(&mut ClusterState) =
+        |state| _ = state.apply_next_command(Command::FenceClient { client_id: CLIENT });
+    for steps in evictions.into_iter().flat_map(|evict| [[evict, fence], [fence, evict]]) {
+        let (mut state, _) = create_state();
+        steps.iter().for_each(|step| step(&mut state));
+        let record = copy_through_snapshot(&state).get_fence_record(CLIENT);
+        assert_eq!(record, FenceRecord::Evicted { last_applied_transaction: 1 });
+
+        let command = Command::RegisterClient { name: String::new(), lease: Default::default() };
+        let Output::Registered(client_id) = state.apply_next_command(command) else {
+            panic!("registration failed")
+        };
+        let output = state.apply_next_command(Command::FenceClient { client_id });
+        assert_eq!(output, Output::Fenced(FenceRecord::Expired { last_applied_transaction: 0 }));
+    }
+}
+
+#[test]
+fn logged_cut_limit_decides_a_replay_and_the_digest_detects_another_outcome() {
+    let (initial_state, record) = create_state();
+    let root = NodeRef { stored_bytes: 1000, ..build_root(record.root.block.id.segment_id, 1) };
+    let commit =
+        Command::Commit { client_id: CLIENT, record: initial_state.build_record(2, Some(TreeId(1)), root) };
+    let replay_commit = |limit_bytes| {
+        let mut state = initial_state.clone();
+        state.apply_next_command(Command::SetLimits(Limits {
+            cut_limit: CutLimit::Bytes(limit_bytes),
+            ..state.limits
+        }));
+        let mut state = copy_through_snapshot(&state);
+        let output = state.apply_next_command(commit.clone());
+        let Output::Digest(digest) = state.apply_next_command(Command::RecordDigest) else {
+            panic!("no digest")
+        };
+        (state, output, digest)
+    };
+    let (_, output, digest) = replay_commit(1000);
+    assert_eq!(output, Output::Committed(CommitOutcome::Applied { tree_id: TreeId(1) }));
+    for (limit_bytes, is_refused) in [(1000, false), (999, true)] {
+        let (mut state, output, _) = replay_commit(limit_bytes);
+        assert_eq!(output == Output::Committed(CommitOutcome::TreeFinalized), is_refused);
+        state.apply_next_command(Command::CheckDigest(digest));
+        assert_eq!((state.get_divergence().is_some(), state.needs_digest()), (is_refused, false));
+    }
 }
 
 #[test]

@@ -55,7 +55,7 @@ fn build_splice(state: &ClusterState, attempt_id: AttemptId, task_ids: &[Attempt
 }
 
 const STEPS: &[Step] = &[
-    |_| Command::InitializeMap { stores: (0..3).map(|index| build_store(index, 1 << 30)).collect() },
+    |_| Command::plan_initial_map((0..3).map(|index| build_store(index, 1 << 30)).collect()),
     |_| Command::RegisterStore(build_store(3, 1 << 30)),
     |state| Command::ChangePlacement {
         map_epoch: state.cluster_map().epoch,

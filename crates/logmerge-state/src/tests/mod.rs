@@ -56,7 +56,7 @@ impl ClusterState {
             .zip(capacities)
             .map(|(store_index, capacity)| build_store(store_index, *capacity))
             .collect();
-        assert_eq!(state.apply_next_command(Command::InitializeMap { stores }), Output::Done);
+        assert_eq!(state.apply_next_command(Command::plan_initial_map(stores)), Output::Done);
         state
     }
 
@@ -102,9 +102,9 @@ impl ClusterState {
         })
     }
 
-    /// Encodes everything but `applied_index`.
+    /// Encodes everything but `applied_index` and the digests, which a refused command changes too.
     fn encode_contents(&self) -> Vec<u8> {
-        encode_snapshot(&Self { applied_index: 0, ..self.clone() })
+        encode_snapshot(&Self { applied_index: 0, digests: Default::default(), ..self.clone() })
     }
 }
 

@@ -48,7 +48,7 @@ fn each_store_shares_groups_with_all_others() {
 fn store_start_raises_the_epoch_of_its_groups_only() {
     let mut state = ClusterState::with_stores(&[1000; 6]);
     assert_eq!(state.apply_next_command(Command::RegisterStore(build_store(2, 500))), Output::Done);
-    state.apply_next_command(Command::InitializeMap { stores: vec![build_store(0, 1)] });
+    state.apply_next_command(Command::plan_initial_map(vec![build_store(0, 1)]));
     let duplicate_address = StoreSpec { store_id: StoreId(6), ..build_store(0, 1) };
     assert!(matches!(
         state.apply_next_command(Command::RegisterStore(duplicate_address)),
@@ -174,7 +174,7 @@ fn build_stores_on_hosts(hosts: &str) -> Vec<StoreSpec> {
 
 fn initialize_on_hosts(hosts: &str) -> ClusterState {
     let mut state = ClusterState::default();
-    state.apply_next_command(Command::InitializeMap { stores: build_stores_on_hosts(hosts) });
+    state.apply_next_command(Command::plan_initial_map(build_stores_on_hosts(hosts)));
     state
 }
 

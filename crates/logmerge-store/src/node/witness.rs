@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use super::NodeState;
 use super::generations::KnownNonces;
 use crate::protocol::RequestError;
-use crate::storage::{BlockStorage, decode_with_checksum, encode_with_checksum};
+use crate::storage::{BlockStorage, decode_with_checksum, encode_with_checksum, upgrade_identity};
 
 const FILE_NAME: &str = "log-position";
 /// Term, index, seconds since 1970, store count and generation nonce. With their checksum they fit in one sector.
@@ -173,7 +173,7 @@ impl NodeState {
         }
     }
 
-    /// Stops the store if it has diverged from `generations`, and otherwise stores their nonces.
+    /// Stops the store if it has diverged from `generations`, and otherwise upgrades its directory and stores their nonces.
     async fn accept_generations(&self, generations: Vec<ServedGeneration>) {
         let permit = self.witness.write_permit.clone().lock_owned().await;
         let record = *self.witness.record.lock();
@@ -182,7 +182,8 @@ impl NodeState {
             let nonces = KnownNonces::load(storage.disk());
             let generation = record.and_then(|record| nonces.find_diverged_generation(record, &generations));
             if generation.is_none()
-                && let Err(error) = nonces.store_union(storage.disk(), &generations)
+                && let Err(error) = upgrade_identity(storage.disk())
+                    .and_then(|()| nonces.store_union(storage.disk(), &generations))
             {
                 tracing::warn!(%error, "record generations failed");
             }

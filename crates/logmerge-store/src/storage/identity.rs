@@ -75,12 +75,25 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
             identity.zone_bytes
         }));
     }
-    if identity.format_version != FORMAT_VERSION {
-        // A write within one sector is atomic, and needs no free space.
-        file.write_all_at(&encode_identity(options, identity.zone_bytes), 0)?;
-        file.sync_data()?;
-    }
     Ok(Geometry::new(identity.zone_bytes, options.max_file_bytes))
+}
+
+/// Raises the version of an identity that [`load_geometry`] has verified. Older builds then refuse the directory.
+pub fn upgrade_identity(disk: &dyn Disk) -> std::io::Result<()> {
+    let (file, mut bytes) =
+        (disk.open_file(IDENTITY_FILE_NAME)?, [0; size_of::<Identity>() + size_of::<u64>()]);
+    file.read_exact_at(&mut bytes, 0)?;
+    match decode_with_checksum::<Identity>(&bytes) {
+        Some(identity) if identity.format_version != FORMAT_VERSION => {
+            // A write within one sector is atomic, and needs no free space.
+            file.write_all_at(
+                &encode_with_checksum(&Identity { format_version: FORMAT_VERSION, ..identity }),
+                0,
+            )?;
+            file.sync_data()
+        }
+        _ => Ok(()),
+    }
 }
 
 fn encode_identity(options: StorageOptions, zone_bytes: u32) -> Vec<u8> {

@@ -6,7 +6,7 @@
 use std::io;
 
 use bytes::Bytes;
-use logmerge_format::{BLOCK_FORMAT_VERSION, BlockId, MAX_BLOCK_BYTES, SegmentId};
+use logmerge_format::{BLOCK_FORMAT_VERSION, BLOCK_OVERHEAD_BYTES, BlockId, MAX_BLOCK_BYTES, SegmentId};
 use logmerge_runtime::DiskFile;
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes};
 
@@ -18,8 +18,7 @@ pub const ZONE_HEADER_BYTES: u32 = 512;
 pub const PAGE_BYTES: u32 = 4096;
 pub const RECORD_HEADER_BYTES: u32 = size_of::<RecordHeader>() as u32;
 pub const SUMMARY_ENTRY_BYTES: u32 = size_of::<SummaryEntry>() as u32;
-/// The space that a block occupies on a store beyond its length.
-pub const BLOCK_OVERHEAD_BYTES: u32 = RECORD_HEADER_BYTES + SUMMARY_ENTRY_BYTES;
+const _: () = assert!(BLOCK_OVERHEAD_BYTES == RECORD_HEADER_BYTES + SUMMARY_ENTRY_BYTES);
 /// One open zone for new blocks, one for relocated blocks, and a free one that only compaction may take.
 pub const RESERVED_ZONE_COUNT: u32 = 3;
 const MIN_ZONE_BYTES: u64 = 1 << 20;

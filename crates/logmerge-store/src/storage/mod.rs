@@ -37,10 +37,10 @@ use roaring::RoaringBitmap;
 
 use self::appender::Appender;
 use self::group_commit::WriteQueue;
-pub use self::identity::StorageOptions;
+pub use self::identity::{StorageOptions, upgrade_identity};
 use self::index::BlockIndex;
-pub use self::layout::{BLOCK_OVERHEAD_BYTES, decode_with_checksum, encode_with_checksum};
 use self::layout::{Location, ZoneFile};
+pub use self::layout::{decode_with_checksum, encode_with_checksum};
 use crate::StoreError;
 use crate::protocol::{ReadResult, RequestError};
 

@@ -438,6 +438,8 @@ async fn store_on_a_full_disk_is_upgraded() {
     fixture.disk.set_capacity(Some(fixture.disk.get_allocated_bytes()));
     fixture.reopen_storage();
     fixture.verify_blocks();
+    assert_eq!(read_identity(&fixture.disk)[VERSION_OFFSET], 2);
+    super::upgrade_identity(&fixture.disk).unwrap();
     fixture.disk.lose_power();
     assert_eq!(read_identity(&fixture.disk)[VERSION_OFFSET], FORMAT_VERSION);
 }

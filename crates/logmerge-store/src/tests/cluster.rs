@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use logmerge_format::{BlockError, BlockReader, BlockRef, BlockWriter, SegmentId, StoreId};
+use logmerge_format::{
+    BLOCK_OVERHEAD_BYTES, BlockError, BlockReader, BlockRef, BlockWriter, SegmentId, StoreId,
+};
 use logmerge_rpc::messages::*;
 use logmerge_rpc::{ClusterCredentials, Role, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
@@ -14,7 +16,7 @@ use logmerge_runtime::{ClusterConfig, ClusterId, Settings};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 
-use crate::{BLOCK_OVERHEAD_BYTES, BlockClient, SegmentAllocator, SegmentWriter, StoreNode, StoreOptions};
+use crate::{BlockClient, SegmentAllocator, SegmentWriter, StoreNode, StoreOptions};
 
 pub const LEASE: Duration = Duration::from_secs(10);
 const PAGE_SEGMENT_COUNT: u64 = 2;

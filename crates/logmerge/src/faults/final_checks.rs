@@ -62,7 +62,8 @@ impl Harness {
         }
         let has_no_leak = |status: &ClusterStatus| {
             let stored_bytes: u64 = status.stores.iter().map(|store| store.used_bytes).sum();
-            let max_overhead_bytes = status.main_tree.items * u64::from(logmerge_store::BLOCK_OVERHEAD_BYTES);
+            let max_overhead_bytes =
+                status.main_tree.items * u64::from(logmerge_format::BLOCK_OVERHEAD_BYTES);
             status.backlog.trees + status.backlog.active_trees == 0
                 && status.space.used_bytes <= status.main_tree.bytes + max_overhead_bytes
                 && stored_bytes == REPLICA_COUNT as u64 * status.space.used_bytes

@@ -20,7 +20,10 @@ use logmerge_format::StoreId;
 use logmerge_rpc::messages::{GroupProgress, PlacementGroup, PlacementProgress, StoreMembership};
 
 use super::failure_domains::{FailureDomains, exclude_store};
-use super::{Placement, PlacementChange, REPLICA_COUNT, compute_capacity_limit, compute_load, compute_rank};
+use super::{
+    IMBALANCE_MARGIN_PERCENT, Placement, PlacementChange, REPLICA_COUNT, compute_capacity_limit,
+    compute_load, compute_rank,
+};
 
 /// The reconciled epochs of each store that is up.
 pub type ReconciledEpochs = BTreeMap<StoreId, PlacementProgress>;
@@ -205,7 +208,7 @@ impl<'a> PlacementPlanner<'a> {
 
     fn has_room(&self, store_id: StoreId) -> bool {
         let capacity_bytes = self.placement.stores[&store_id].capacity_bytes;
-        compute_capacity_limit(capacity_bytes, self.group_counts[&store_id] + 1)
+        compute_capacity_limit(capacity_bytes, self.group_counts[&store_id] + 1, IMBALANCE_MARGIN_PERCENT)
             >= self.required_capacity_bytes
     }
 
