@@ -73,6 +73,8 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [confirmed-rollback](confirmed-rollback.md) | Stores remember the log's position | A rollback needs a confirmation | Yes |
 | [failed-sync](failed-sync.md) | Recover and scrub with `O_DIRECT` | Unwritten pages no longer count as durable | Yes |
 | [leader-step-down](leader-step-down.md) | Step down only if another voter reaches more stores | Stopped stores cause no election | Yes |
+| [tunnels](tunnels.md) | Any server forwards a client's connections to any other | A partly partitioned client continues after 2 s, without a fence or a failover | Yes |
+| [credential-rotation](credential-rotation.md) | Keep the old credentials in memory until every connected node has switched | A late mount keeps its locks; a leak needs `--force` | Yes |
 | [shard-servers](shard-servers.md) | Servers without a vote, fed through a two-level tree | Lock capacity grows without more voters | Yes |
 | [store-layout](store-layout.md) | A log of zones with compaction | One sequential write and one sync per commit | Yes |
 | [store-repair](store-repair.md) | Switch writers at once, and keep the old store readable | Stores are added, drained and replaced online | Yes |

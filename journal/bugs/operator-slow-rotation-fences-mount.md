@@ -13,7 +13,9 @@ From then on a mount commits each change before it returns, and every client has
 **Two mistakes in the fix,** found by a tester (a model). It did not wait for a client that was reconnecting (`operator/rotation-skips-reconnecting-mount`), and a command that could not write its files had already
 slowed every mount (`operator/failed-rotation-slows-mounts`). It now waits for every registered client, and makes a trial write first. Keeping those files during the wait left them behind after Ctrl-C (`operator/interrupted-rotation-leaves-key-files`).
 
-**Limits.** The fence still takes file locks (`operator/slow-rotation-loses-file-lock`, an expected failure), unwritten stores through a mapping, and a library client's latest changes. If no leader accepts the old credentials, the command warns and rotates without the announcement.
+**Limits.** The fence still takes file locks (`operator/slow-rotation-loses-file-lock`), unwritten stores through a mapping, and a library client's latest changes. If no leader accepts the old credentials, the command warns and rotates without the announcement.
 
 **Tests.** The script, and `operator/slow-rotation-loses-later-writes`, in which the previous build lost all 55,765 acknowledged bytes.
 **Cost.** One commit for each change during a rotation. The command waits for up to 10 s. The wire protocol changes.
+
+**Replaced.** A rotation now [keeps the old credentials valid](../credential-rotation.md), which removes those limits.

@@ -107,12 +107,6 @@ impl AdminClient {
         self.call_leader(ServerRequest::FenceAllClients).await.map(drop)
     }
 
-    /// Returns when each client has committed, and keeps no change uncommitted until it has new credentials.
-    pub async fn announce_rotation(&self) -> anyhow::Result<()> {
-        let request = self.servers.call_with_timeout(ServerRequest::AnnounceRotation, self.request_timeout);
-        Ok(request.await.map(drop)?)
-    }
-
     pub async fn set_merge_paused(&self, is_paused: bool) -> anyhow::Result<()> {
         self.call_leader(ServerRequest::SetMergePaused(is_paused)).await.map(drop)
     }

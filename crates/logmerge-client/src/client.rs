@@ -158,11 +158,6 @@ impl Client {
         &self.shared.transport
     }
 
-    /// Whether a replacement of the credentials may cut this client off. A change should then be committed before it is acknowledged.
-    pub fn is_rotation_pending(&self) -> bool {
-        self.shared.state.read().process.rotation.is_some()
-    }
-
     /// Sets the refusals that the cluster's status lists for this client.
     pub fn report_refusals(&self, mut refusals: Vec<Refusal>) {
         refusals.truncate(MAX_REPORTED_REFUSALS);

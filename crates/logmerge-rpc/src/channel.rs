@@ -19,6 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::frame::{FrameDecoder, IDLE_BUFFER_BYTES, encode_frame};
 use crate::handshake::{SecureStream, TlsStream};
+use crate::messages::UnswitchedPeer;
 use crate::{MAX_FRAME_BYTES, RpcError};
 
 /// A peer that lets this much accumulate is not reading.
@@ -77,7 +78,7 @@ pub(crate) fn create_channel<Tx, Rx>(
     peer_address: String,
     environment: &Environment,
 ) -> (Sender<Tx>, Receiver<Rx>) {
-    let SecureStream { mut stream, mut decoder } = stream;
+    let SecureStream { mut stream, mut decoder, unswitched_peer } = stream;
     decoder.set_limit(MAX_FRAME_BYTES);
     match &mut *stream {
         TlsStream::Client(stream) => stream.get_mut().1.set_buffer_limit(Some(WRITE_CHUNK_BYTES)),
@@ -107,7 +108,14 @@ pub(crate) fn create_channel<Tx, Rx>(
     logmerge_runtime::spawn_pollable(writer.run(environment.settings.lease));
     (
         Sender { guard: Arc::new(SenderGuard(state.clone())), message_type: PhantomData },
-        Receiver { state, stream: read_half, decoder, batch_count, message_type: PhantomData },
+        Receiver {
+            state,
+            stream: read_half,
+            decoder,
+            batch_count,
+            _unswitched_peer: unswitched_peer,
+            message_type: PhantomData,
+        },
     )
 }
 
@@ -280,6 +288,7 @@ pub struct Receiver<T> {
     stream: ReadHalf<Box<TlsStream>>,
     decoder: FrameDecoder,
     batch_count: Counter,
+    _unswitched_peer: Option<Arc<UnswitchedPeer>>,
     message_type: PhantomData<fn() -> T>,
 }
 

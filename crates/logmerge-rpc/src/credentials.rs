@@ -20,6 +20,12 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+/// A node that has missed more rotations is cut off.
+const MAX_REPLACED_AUTHORITIES: usize = 4;
+/// A certificate ends with its signature, of which this much identifies an authority.
+const AUTHORITY_ID_BYTES: usize = 16;
+const CERTIFICATE_HEADER: &str = "-----BEGIN CERTIFICATE-----";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {
@@ -75,7 +81,7 @@ fn has_subject_name(certificate: &CertificateDer, name: &ServerName) -> bool {
 #[derive(Clone)]
 pub struct ClusterCredentials {
     cluster_id: ClusterId,
-    /// By role: its private key, its certificate and the authority's certificate.
+    /// By role: its private key, its certificate, the authority's certificate, and those of the authorities that it replaces.
     pem_texts: Arc<[String]>,
 }
 
@@ -85,6 +91,19 @@ impl ClusterCredentials {
             cluster_id,
             pem_texts: generate_pem_texts(cluster_id).expect("the certificate parameters are valid"),
         }
+    }
+
+    /// Generates credentials under which a running node keeps accepting those in `directory`, and the ones that they replace.
+    /// Returns `None` if `directory` has no valid file.
+    pub fn generate_successor(cluster_id: ClusterId, directory: &Path) -> Option<Self> {
+        let role =
+            Role::ALL.into_iter().find(|role| Credentials::load(directory, cluster_id, *role).is_ok())?;
+        let replaced_text = fs::read_to_string(role.get_credentials_path(directory)).ok()?;
+        let authority_texts = replaced_text.split(CERTIFICATE_HEADER).skip(2).take(MAX_REPLACED_AUTHORITIES);
+        let suffix: String = authority_texts.flat_map(|text| [CERTIFICATE_HEADER, text]).collect();
+        let pem_texts =
+            Self::generate(cluster_id).pem_texts.iter().map(|text| text.clone() + &suffix).collect();
+        Some(Self { cluster_id, pem_texts })
     }
 
     pub fn get_credentials(&self, role: Role) -> Credentials {
@@ -104,11 +123,12 @@ impl ClusterCredentials {
     /// Creates `directory`, with one file `ROLE.pem` of mode 0600 for each role. Overwrites nothing.
     pub fn save(&self, directory: &Path) -> io::Result<()> {
         fs::DirBuilder::new().mode(0o700).create(directory)?;
-        self.stage_files(directory)?.replace_files()
+        self.replace_files(directory)
     }
 
-    /// Writes each `ROLE.pem` under a temporary name in `directory`. A file keeps its owner, and a new one gets the directory's.
-    pub fn stage_files(&self, directory: &Path) -> io::Result<StagedCredentials> {
+    /// Replaces each `ROLE.pem` in `directory` atomically, once all are written. A file keeps its owner, and a new one gets the
+    /// directory's.
+    pub fn replace_files(&self, directory: &Path) -> io::Result<()> {
         let stage_file = |role: Role| {
             let path = role.get_credentials_path(directory);
             let owner = fs::metadata(&path).or_else(|_| fs::metadata(directory))?;
@@ -118,24 +138,10 @@ impl ClusterCredentials {
             file.as_file().sync_all()?;
             Ok((file, path))
         };
-        let files = Role::ALL.into_iter().map(stage_file).collect::<io::Result<_>>()?;
-        Ok(StagedCredentials { files, directory: File::open(directory)? })
-    }
-}
-
-/// Dropping it removes the temporary files.
-pub struct StagedCredentials {
-    files: Vec<(tempfile::NamedTempFile, std::path::PathBuf)>,
-    directory: File,
-}
-
-impl StagedCredentials {
-    /// Replaces each `ROLE.pem` atomically.
-    pub fn replace_files(self) -> io::Result<()> {
-        for (file, path) in self.files {
+        for (file, path) in Role::ALL.into_iter().map(stage_file).collect::<io::Result<Vec<_>>>()? {
             file.persist(path)?;
         }
-        self.directory.sync_all()
+        File::open(directory)?.sync_all()
     }
 }
 
@@ -163,6 +169,8 @@ fn generate_pem_texts(cluster_id: ClusterId) -> Result<Arc<[String]>, rcgen::Err
 pub struct Credentials {
     pub(crate) role: Role,
     pub(crate) authority: Arc<[u8]>,
+    /// A node that switches to these credentials keeps those of these authorities until the rotation is complete.
+    pub(crate) replaced_authorities: Arc<[Arc<[u8]>]>,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: Arc<ServerConfig>,
 }
@@ -178,7 +186,16 @@ impl rustls::time_provider::TimeProvider for FixedTime {
     }
 }
 
+fn get_authority_id(authority: &[u8]) -> &[u8] {
+    &authority[authority.len().saturating_sub(AUTHORITY_ID_BYTES)..]
+}
+
 impl Credentials {
+    /// A connecting node sends it as its ALPN protocol, so that the peer can answer with credentials of the same authority.
+    pub(crate) fn get_authority_id(&self) -> &[u8] {
+        get_authority_id(&self.authority)
+    }
+
     /// Reads `directory/ROLE.pem`, and checks that it was issued for `cluster_id` and `role`.
     pub fn load(directory: &Path, cluster_id: ClusterId, role: Role) -> Result<Self, ConfigError> {
         let path = role.get_credentials_path(directory);
@@ -197,15 +214,15 @@ impl Credentials {
         modify_provider: fn(&mut CryptoProvider),
     ) -> Result<Self, Box<dyn std::error::Error>> {
         let certificates = CertificateDer::pem_slice_iter(pem_text).collect::<Result<Vec<_>, _>>()?;
-        let (Ok(key), Ok([certificate, authority])) =
-            (PrivateKeyDer::from_pem_slice(pem_text), <[_; 2]>::try_from(certificates))
+        let (Ok(key), [certificate, authority, replaced_authorities @ ..]) =
+            (PrivateKeyDer::from_pem_slice(pem_text), &certificates[..])
         else {
-            return Err("expected a private key and two certificates in PEM format".into());
+            return Err("expected a private key and at least two certificates in PEM format".into());
         };
-        if !has_subject_name(&certificate, &format_subject_name("cluster", cluster_id)) {
+        if !has_subject_name(certificate, &format_subject_name("cluster", cluster_id)) {
             return Err(format!("the certificate belongs to a cluster other than {cluster_id}").into());
         }
-        if Role::from_certificate(&certificate) != Some(role) {
+        if Role::from_certificate(certificate) != Some(role) {
             return Err(format!("the certificate has a role other than {role}").into());
         }
 
@@ -228,19 +245,24 @@ impl Credentials {
             .with_safe_default_protocol_versions()?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
+        client_config.alpn_protocols = vec![get_authority_id(authority).to_vec()];
         client_config.resumption = Resumption::disabled();
         client_config.time_provider = Arc::new(FixedTime);
 
         let mut server_config = ServerConfig::builder_with_provider(provider.clone())
             .with_safe_default_protocol_versions()?
             .with_client_cert_verifier(WebPkiClientVerifier::builder_with_provider(roots, provider).build()?)
-            .with_single_cert(vec![certificate], key)?;
+            .with_single_cert(vec![certificate.clone()], key)?;
         server_config.send_tls13_tickets = 0;
         server_config.time_provider = Arc::new(FixedTime);
 
         Ok(Self {
             role,
             authority: authority.as_ref().into(),
+            replaced_authorities: replaced_authorities
+                .iter()
+                .map(|authority| authority.as_ref().into())
+                .collect(),
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
         })

@@ -7,6 +7,7 @@
 //! The version frame and the answer have the same encoding in every protocol version.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::StoreId;
@@ -14,13 +15,16 @@ use logmerge_runtime::{ByteStream, ClusterId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
-use tokio_rustls::{TlsAcceptor, TlsConnector};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsConnector};
 
 use crate::frame::{FrameDecoder, encode_frame};
+use crate::messages::UnswitchedPeer;
+use crate::revocable_stream::Revocation;
+use crate::rotation::KeyringEntry;
 use crate::{Credentials, Role, RpcError};
 
 /// Messages have no field tags, so any change to one needs a new version.
-pub const PROTOCOL_VERSION: u32 = 12;
+pub const PROTOCOL_VERSION: u32 = 13;
 /// The `lease` settings of two connected nodes differ by at most this factor. So a worker's or fsck's renewals, five in each
 /// of its leases, arrive within the leader's lease, and a leader knows how soon its followers may vote.
 pub const MAX_LEASE_RATIO: u32 = 4;
@@ -48,10 +52,12 @@ pub enum Service {
     ShardControl,
     /// The committed Raft entries, for a shard server. Admits servers.
     Feed,
+    /// Forwards a connection to another server. Admits clients, workers and administrators.
+    Tunnel,
 }
 
 impl Service {
-    fn get_provider_role(self) -> Role {
+    pub(crate) fn get_provider_role(self) -> Role {
         match self {
             Self::Shards
             | Self::ShardControl
@@ -60,17 +66,19 @@ impl Service {
             | Self::Relay
             | Self::Server
             | Self::Raft
-            | Self::Feed => Role::Server,
+            | Self::Feed
+            | Self::Tunnel => Role::Server,
             Self::Store(_) | Self::Witness => Role::Store,
         }
     }
 
-    fn admits_role(self, role: Role) -> bool {
+    pub(crate) fn admits_role(self, role: Role) -> bool {
         match self {
             Self::Shards | Self::Session | Self::RelayedSession => matches!(role, Role::Client | Role::Admin),
             Self::Raft | Self::Relay | Self::ShardControl | Self::Feed | Self::Witness => {
                 role == Role::Server
             }
+            Self::Tunnel => matches!(role, Role::Client | Role::Worker | Role::Admin),
             Self::Server | Self::Store(_) => true,
         }
     }
@@ -90,12 +98,14 @@ pub(crate) struct SecureStream {
     pub(crate) stream: Box<TlsStream>,
     /// May hold bytes that follow the handshake.
     pub(crate) decoder: FrameDecoder,
+    /// Set if the connection uses earlier credentials of this node.
+    pub(crate) unswitched_peer: Option<Arc<UnswitchedPeer>>,
 }
 
 impl SecureStream {
     fn from_tls_result(result: io::Result<impl Into<TlsStream>>) -> Result<Self, RpcError> {
         let stream = Box::new(result?.into());
-        Ok(Self { stream, decoder: FrameDecoder::new(MAX_HANDSHAKE_FRAME_BYTES) })
+        Ok(Self { stream, decoder: FrameDecoder::new(MAX_HANDSHAKE_FRAME_BYTES), unswitched_peer: None })
     }
 
     pub(crate) async fn connect(
@@ -108,12 +118,16 @@ impl SecureStream {
         Self::from_tls_result(connector.connect(peer_name, stream).await)
     }
 
+    /// `select_entry` gets the id of the peer's authority. Also returns the selected credentials.
     pub(crate) async fn accept(
         stream: Box<dyn ByteStream>,
-        credentials: &Credentials,
-    ) -> Result<Self, RpcError> {
-        let acceptor = TlsAcceptor::from(credentials.server_config.clone());
-        Self::from_tls_result(acceptor.accept(stream).await)
+        select_entry: impl FnOnce(Option<&[u8]>) -> KeyringEntry,
+    ) -> Result<(Self, Credentials), RpcError> {
+        let start = LazyConfigAcceptor::new(rustls::server::Acceptor::default(), stream).await?;
+        let KeyringEntry { credentials, revocation } =
+            select_entry(start.client_hello().alpn().and_then(|mut protocols| protocols.next()));
+        let start = StartHandshake::from_parts(start.accepted, revocation.bind_stream(start.io));
+        Ok((Self::from_tls_result(start.into_stream(credentials.server_config.clone()).await)?, credentials))
     }
 
     pub(crate) async fn send_hello(&mut self, protocol_version: u32, hello: Hello) -> Result<(), RpcError> {
@@ -133,9 +147,7 @@ impl SecureStream {
         lease: Duration,
     ) -> Result<(Role, Hello), RpcError> {
         let result = self.check_hello(cluster_id, local_role, local_store_id, lease).await;
-        let mut frame = Vec::new();
-        encode_frame(&result.as_ref().map(drop).map_err(RpcError::to_string), &mut frame)?;
-        let write_result = self.write_frames(&frame).await;
+        let write_result = self.write_message(&result.as_ref().map(drop).map_err(RpcError::to_string)).await;
         result.and_then(|peer| write_result.map(|()| peer))
     }
 
@@ -185,7 +197,18 @@ impl SecureStream {
         Role::from_certificate(self.stream.get_ref().1.peer_certificates()?.first()?)
     }
 
-    async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T, RpcError> {
+    /// The decoder's buffer is dropped, so the peer must have sent nothing after the last message that was read.
+    pub(crate) fn into_tunnel(self, revocation: &Revocation) -> Box<dyn ByteStream> {
+        Box::new(revocation.wrap_stream(self.stream))
+    }
+
+    pub(crate) async fn write_message(&mut self, message: &impl Serialize) -> Result<(), RpcError> {
+        let mut frame = Vec::new();
+        encode_frame(message, &mut frame)?;
+        self.write_frames(&frame).await
+    }
+
+    pub(crate) async fn read_message<T: DeserializeOwned>(&mut self) -> Result<T, RpcError> {
         self.decoder.read_message(&mut self.stream).await
     }
 

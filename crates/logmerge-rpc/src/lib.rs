@@ -15,21 +15,23 @@ mod multiplexer;
 mod refused_peers;
 mod revocable_stream;
 mod rotation;
+mod routes;
 mod rpc_client;
 mod rpc_server;
 mod server_client;
 #[cfg(test)]
 mod tests;
 mod transport;
+mod tunnel;
 
 pub use backoff::Backoff;
 pub use channel::{Receiver, Sender};
-pub use credentials::{ClusterCredentials, Credentials, Role, StagedCredentials, compute_refusal_timeout};
+pub use credentials::{ClusterCredentials, Credentials, Role, compute_refusal_timeout};
 pub use error::RpcError;
 pub use frame::MAX_FRAME_BYTES;
 pub use handshake::{MAX_LEASE_RATIO, PROTOCOL_VERSION, Service};
 pub use multiplexer::*;
-pub use rotation::PendingRotation;
 pub use rpc_client::{PendingResponse, RpcClient};
 pub use server_client::ServerClient;
 pub use transport::{Incoming, Listener, Transport, resume_panic};
+pub use tunnel::Forwarder;

@@ -1,25 +1,165 @@
-//! The time for which an announced replacement of the credentials is expected.
+//! Replaces a running node's credentials without cutting off the nodes that get their files later.
+//!
+//! 1. A node **switches** when it loads new credentials. It ends its connections, and keeps those of its earlier credentials
+//!    that the new ones name as replaced. Those of a forced rotation name none.
+//! 2. It connects with its newest credentials that the peer has, and accepts all that it has kept. So a connection that uses
+//!    earlier ones shows that its peer has not switched.
+//! 3. Every node has a connection with a voter. Each node asks the voters, and drops its earlier credentials once they have had
+//!    no such connection for [`RETIREMENT_DELAY_LEASES`].
+//!
+//! Earlier credentials exist only in memory, so no restart makes them valid again.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::collections::BTreeSet;
+use std::sync::{Arc, Weak};
 
-use crate::Transport;
+use futures::future::join_all;
+use tokio::time::sleep;
 
-/// Ends when this node has replaced its credentials, or at a timeout in case the rotation was abandoned.
-pub struct PendingRotation {
-    is_revoked: Arc<AtomicBool>,
-    end_time: Duration,
+use crate::messages::{RotationState, ServerError, ServerRequest, ServerResponse, UnswitchedPeer};
+use crate::revocable_stream::Revocation;
+use crate::{Credentials, Role, RpcClient, RpcError, Service, Transport};
+
+/// Longer than a node takes to reconnect after a switch or a failover.
+const RETIREMENT_DELAY_LEASES: u32 = 3;
+const POLLS_PER_LEASE: u32 = 2;
+const MAX_LISTED_PEERS: usize = 100;
+
+#[derive(Clone)]
+pub(crate) struct KeyringEntry {
+    pub credentials: Credentials,
+    /// Ends the connections that use `credentials`.
+    pub revocation: Revocation,
 }
 
-impl PendingRotation {
-    pub fn new(transport: &Transport, timeout: Duration) -> Self {
-        let end_time = transport.environment().clock.get_monotonic_time().saturating_add(timeout);
-        Self { is_revoked: transport.get_revocation_flag(), end_time }
+impl From<Credentials> for KeyringEntry {
+    fn from(credentials: Credentials) -> Self {
+        Self { credentials, revocation: Revocation::default() }
+    }
+}
+
+pub(crate) struct Keyring {
+    /// The current credentials, and then the earlier ones from newest to oldest.
+    entries: Vec<KeyringEntry>,
+    /// One for each connection that uses earlier credentials.
+    unswitched_peers: Vec<Weak<UnswitchedPeer>>,
+}
+
+impl Keyring {
+    pub fn new(credentials: Credentials) -> Self {
+        Self { entries: vec![credentials.into()], unswitched_peers: Vec::new() }
     }
 
-    /// Returns `None` if the rotation has ended at the monotonic time `now`.
-    pub fn get_remaining_time(&self, now: Duration) -> Option<Duration> {
-        self.end_time.checked_sub(now).filter(|_| !self.is_revoked.load(Ordering::Relaxed))
+    pub fn get_current(&self) -> &Credentials {
+        &self.entries[0].credentials
+    }
+
+    pub fn list_entries(&self) -> Vec<KeyringEntry> {
+        self.entries.clone()
+    }
+
+    /// Returns the entry of the authority that a connecting peer has named, or else the current one.
+    pub fn select_entry(&self, authority_id: Option<&[u8]>) -> KeyringEntry {
+        let is_named = |entry: &&KeyringEntry| Some(entry.credentials.get_authority_id()) == authority_id;
+        self.entries.iter().find(is_named).unwrap_or(&self.entries[0]).clone()
+    }
+
+    /// Unless `credentials` are the current ones, lists the peer for as long as the result exists.
+    pub fn record_peer(
+        &mut self,
+        credentials: &Credentials,
+        role: Role,
+        host: &str,
+    ) -> Option<Arc<UnswitchedPeer>> {
+        if credentials.authority == self.get_current().authority {
+            return None;
+        }
+        if self.unswitched_peers.len() == self.unswitched_peers.capacity() {
+            self.unswitched_peers.retain(|peer| peer.strong_count() > 0);
+        }
+        let peer = Arc::new(UnswitchedPeer { role, host: host.to_owned() });
+        self.unswitched_peers.push(Arc::downgrade(&peer));
+        Some(peer)
+    }
+}
+
+type VoterClient = RpcClient<ServerRequest, Result<ServerResponse, ServerError>>;
+
+impl Transport {
+    /// If `credentials` are of another authority, switches to them and returns true. The caller then runs
+    /// [`retire_earlier_credentials`](Self::retire_earlier_credentials).
+    pub fn replace_credentials(&self, credentials: Credentials) -> bool {
+        let mut keyring = self.lock_keyring();
+        if keyring.get_current().authority == credentials.authority {
+            return false;
+        }
+        for entry in std::mem::replace(&mut *keyring, Keyring::new(credentials)).entries {
+            entry.revocation.revoke();
+            if keyring.get_current().replaced_authorities.contains(&entry.credentials.authority) {
+                keyring.entries.push(entry.credentials.into());
+            }
+        }
+        true
+    }
+
+    pub fn get_rotation_state(&self) -> RotationState {
+        let keyring = self.lock_keyring();
+        let peers = BTreeSet::from_iter(keyring.unswitched_peers.iter().filter_map(Weak::upgrade));
+        RotationState {
+            authority_id: keyring.get_current().get_authority_id().to_vec(),
+            accepts_earlier_credentials: keyring.entries.len() > 1,
+            unswitched_peers: peers.iter().take(MAX_LISTED_PEERS).map(|peer| (**peer).clone()).collect(),
+        }
+    }
+
+    /// Returns the state of each voter, by server index.
+    pub async fn fetch_rotation_states(&self) -> Vec<Result<RotationState, RpcError>> {
+        self.poll_voters(&self.create_voter_clients()).await
+    }
+
+    fn create_voter_clients(&self) -> Vec<VoterClient> {
+        let create_client = |address| RpcClient::new(self.clone(), address, Service::Server);
+        self.server_addresses().iter().map(create_client).collect()
+    }
+
+    async fn poll_voters(&self, voters: &[VoterClient]) -> Vec<Result<RotationState, RpcError>> {
+        let timeout = self.environment().settings.lease / 2;
+        join_all(voters.iter().map(|voter| async move {
+            match voter.call(&ServerRequest::GetRotationState, timeout).await? {
+                Ok(ServerResponse::RotationState(state)) => Ok(state),
+                response => {
+                    Err(RpcError::InvalidMessage(format!("unexpected response (response={response:?})")))
+                }
+            }
+        }))
+        .await
+    }
+
+    /// Returns when this node has no earlier credentials, or has switched again.
+    pub async fn retire_earlier_credentials(self) {
+        let (revocation, voters) =
+            (self.lock_keyring().entries[0].revocation.clone(), self.create_voter_clients());
+        let RotationState { authority_id, accepts_earlier_credentials, .. } = self.get_rotation_state();
+        if !accepts_earlier_credentials {
+            return;
+        }
+        let wait_for_all_switches = async {
+            // Polls are counted, so that a pause of this process does not shorten the observation.
+            let mut complete_poll_count = 0;
+            while complete_poll_count < RETIREMENT_DELAY_LEASES * POLLS_PER_LEASE {
+                sleep(self.environment().settings.lease / POLLS_PER_LEASE).await;
+                let states = Vec::from_iter(self.poll_voters(&voters).await.into_iter().flatten());
+                let is_complete = states.len() > voters.len() / 2
+                    && states
+                        .iter()
+                        .all(|state| state.authority_id == authority_id && state.unswitched_peers.is_empty());
+                complete_poll_count = if is_complete { complete_poll_count + 1 } else { 0 };
+            }
+        };
+        revocation.run_until_revoked(wait_for_all_switches).await;
+        let mut keyring = self.lock_keyring();
+        if !revocation.is_revoked() {
+            keyring.entries.drain(1..).for_each(|entry| entry.revocation.revoke());
+            tracing::info!("every connected node has switched; the earlier credentials are now refused");
+        }
     }
 }

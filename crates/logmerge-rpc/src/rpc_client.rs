@@ -18,6 +18,7 @@ use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::routes::Route;
 use crate::rpc_server::Envelope;
 use crate::{Backoff, Receiver, RpcError, Sender, Service, Transport};
 
@@ -165,6 +166,18 @@ impl Transport {
         timeout: Duration,
     ) -> Result<(), RpcError> {
         let (sender, mut receiver) = self.connect_with_timeout(address, service, timeout).await?;
+        exchange_padded_ping::<()>(&sender, &mut receiver, true, timeout).await
+    }
+
+    /// Like [`probe_peer`](Self::probe_peer), on `route` instead of the current one.
+    pub(crate) async fn probe_server(
+        &self,
+        address: &str,
+        route: &Route,
+        timeout: Duration,
+    ) -> Result<(), RpcError> {
+        let handshake = self.connect_on_route(address, route, Service::Server);
+        let (sender, mut receiver) = self.open_channel(address, handshake, timeout).await?;
         exchange_padded_ping::<()>(&sender, &mut receiver, true, timeout).await
     }
 }

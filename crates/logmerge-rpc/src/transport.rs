@@ -1,26 +1,29 @@
 //! Making and accepting authenticated connections.
 
 use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::sync::atomic::AtomicUsize;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
 use logmerge_format::StoreId;
 use logmerge_runtime::{
-    ByteStream, ClusterConfig, ConfigError, Counter, Environment, HashMap, StreamListener, TaskThread,
+    ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener, TaskThread,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::task::{AbortHandle, JoinError, JoinSet};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::channel::create_channel;
 use crate::handshake::{Hello, SecureStream};
 use crate::messages::RefusedPeer;
 use crate::refused_peers::RefusedPeers;
-use crate::revocable_stream::RevocableStream;
+use crate::rotation::{Keyring, KeyringEntry};
+use crate::routes::{Route, RouteTable};
 use crate::{Backoff, Credentials, PROTOCOL_VERSION, Receiver, Role, RpcError, Sender, Service};
 
 /// Further connections wait in the kernel's accept queue.
@@ -37,16 +40,18 @@ pub struct Transport(Arc<TransportParts>);
 struct TransportParts {
     environment: Environment,
     config: Arc<ClusterConfig>,
-    /// With the flag that ends their connections.
-    credentials: parking_lot::Mutex<(Credentials, Arc<AtomicBool>)>,
+    keyring: parking_lot::Mutex<Keyring>,
     refused_peers: RefusedPeers,
     /// By server index. Starts as `config.servers`.
     current_server_addresses: parking_lot::Mutex<Vec<String>>,
     /// By store index, as last read from the configuration file.
     configured_store_addresses: parking_lot::Mutex<Vec<String>>,
-    /// By current server address, the flag that ends the connections to it.
-    address_revocations: parking_lot::Mutex<HashMap<String, Arc<AtomicBool>>>,
+    routes: RouteTable,
     leader_index: AtomicUsize,
+}
+
+fn get_host(address: &str) -> &str {
+    address.rsplit_once(':').map_or(address, |(host, _)| host)
 }
 
 fn list_store_addresses(config: &ClusterConfig) -> Vec<String> {
@@ -57,16 +62,14 @@ impl Transport {
     pub fn new(environment: Environment, config: Arc<ClusterConfig>, credentials: Credentials) -> Self {
         let current_server_addresses = config.servers.clone().into();
         let configured_store_addresses = list_store_addresses(&config).into();
-        let address_revocations =
-            HashMap::from_iter(config.servers.iter().map(|address| (address.clone(), Arc::default()))).into();
         Self(Arc::new(TransportParts {
             environment,
             config,
-            credentials: (credentials, Arc::default()).into(),
+            keyring: Keyring::new(credentials).into(),
             refused_peers: RefusedPeers::default(),
             current_server_addresses,
             configured_store_addresses,
-            address_revocations,
+            routes: RouteTable::default(),
             leader_index: AtomicUsize::new(0),
         }))
     }
@@ -91,29 +94,15 @@ impl Transport {
     }
 
     pub fn role(&self) -> Role {
-        self.0.credentials.lock().0.role
+        self.lock_keyring().get_current().role
     }
 
-    /// If `credentials` are of another authority, uses them from now on, ends every connection and returns true.
-    pub fn replace_credentials(&self, credentials: Credentials) -> bool {
-        let mut current = self.0.credentials.lock();
-        let is_new = current.0.authority != credentials.authority;
-        if is_new {
-            let (_, is_revoked) = std::mem::replace(&mut *current, (credentials, Arc::default()));
-            is_revoked.store(true, Ordering::Relaxed);
-        }
-        is_new
+    pub(crate) fn lock_keyring(&self) -> parking_lot::MutexGuard<'_, Keyring> {
+        self.0.keyring.lock()
     }
 
-    /// Returns a flag that is set when the current credentials are replaced.
-    pub(crate) fn get_revocation_flag(&self) -> Arc<AtomicBool> {
-        self.0.credentials.lock().1.clone()
-    }
-
-    /// Returns the current credentials, and `stream` as one that fails once they are replaced.
-    fn bind_credentials(&self, stream: Box<dyn ByteStream>) -> (Box<dyn ByteStream>, Credentials) {
-        let (credentials, is_revoked) = self.0.credentials.lock().clone();
-        (Box::new(RevocableStream { stream, is_revoked }), credentials)
+    pub(crate) fn routes(&self) -> &RouteTable {
+        &self.0.routes
     }
 
     pub fn list_refused_peers(&self) -> Vec<RefusedPeer> {
@@ -155,10 +144,10 @@ impl Transport {
             )));
         }
         *self.0.configured_store_addresses.lock() = list_store_addresses(config);
-        let mut revocations = self.0.address_revocations.lock();
-        for (old, new) in addresses.iter().zip(&config.servers).filter(|(old, new)| old != new) {
-            revocations.remove(old).inspect(|is_revoked| is_revoked.store(true, Ordering::Relaxed));
-            revocations.insert(new.clone(), Arc::default());
+        for (index, _) in
+            (addresses.iter().zip(&config.servers).enumerate()).filter(|(_, (old, new))| old != new)
+        {
+            self.routes().end_connections(&self.server_addresses()[index]);
         }
         Ok(std::mem::replace(&mut *addresses, config.servers.clone()) != config.servers)
     }
@@ -178,28 +167,121 @@ impl Transport {
         service: Service,
         timeout: Duration,
     ) -> Result<(Sender<Tx>, Receiver<Rx>), RpcError> {
-        let address = &if matches!(service, Service::Store(_)) {
-            address.to_owned()
-        } else {
-            self.resolve_server_address(address)
-        };
-        let address_revocation = self.0.address_revocations.lock().get(address).cloned();
-        // The TLS state takes kilobytes, which every caller's future would otherwise hold permanently.
-        let handshake = Box::pin(async {
-            let mut stream = self.environment().network.connect(address).await?;
-            if let Some(is_revoked) = address_revocation {
-                stream = Box::new(RevocableStream { stream, is_revoked });
+        if service.get_provider_role() == Role::Store {
+            return self
+                .open_channel(address, self.connect_on_route(address, &Route::Direct, service), timeout)
+                .await;
+        }
+        let connect = Box::pin(async {
+            tokio::select! {
+                biased;
+                result = self.connect_on_current_route(address, service) => result,
+                never = self.report_silence(address) => match never {},
             }
-            let (stream, credentials) = self.bind_credentials(stream);
-            let mut stream = SecureStream::connect(stream, &credentials, service).await?;
+        });
+        let result = self.open_channel(address, connect, timeout).await;
+        self.record_connection_attempt(address, result.as_ref().err());
+        result
+    }
+
+    pub(crate) async fn open_channel<Tx, Rx>(
+        &self,
+        address: &str,
+        handshake: BoxFuture<'_, Result<SecureStream, RpcError>>,
+        timeout: Duration,
+    ) -> Result<(Sender<Tx>, Receiver<Rx>), RpcError> {
+        let address = self.resolve_server_address(address);
+        let stream = run_handshake(&address, timeout, handshake).await?;
+        Ok(create_channel(stream, address, self.environment()))
+    }
+
+    async fn report_silence(&self, address: &str) -> Infallible {
+        loop {
+            sleep(self.get_route_timeouts().silence).await;
+            self.request_route_check(address);
+        }
+    }
+
+    /// Starts again if the route changes meanwhile.
+    async fn connect_on_current_route(
+        &self,
+        address: &str,
+        service: Service,
+    ) -> Result<SecureStream, RpcError> {
+        loop {
+            let (route, revocation) = self.routes().get_route(address);
+            if let Some(result) =
+                revocation.run_until_revoked(self.connect_on_route(address, &route, service)).await
+            {
+                return result;
+            }
+        }
+    }
+
+    // The TLS state takes kilobytes, which every caller's future would otherwise hold permanently.
+    pub(crate) fn connect_on_route<'a>(
+        &'a self,
+        address: &'a str,
+        route: &'a Route,
+        service: Service,
+    ) -> BoxFuture<'a, Result<SecureStream, RpcError>> {
+        Box::pin(async move {
+            let mut stream = self.open_secure_stream(address, route, service).await?;
             let lease = self.environment().settings.lease;
             stream
                 .send_hello(PROTOCOL_VERSION, Hello { cluster_id: self.config().cluster_id, service, lease })
                 .await?;
             Ok(stream)
-        });
-        let stream = run_handshake(address, timeout, handshake).await?;
-        Ok(create_channel(stream, address.to_owned(), self.environment()))
+        })
+    }
+
+    /// Uses this node's newest credentials that the peer has.
+    async fn open_secure_stream(
+        &self,
+        address: &str,
+        route: &Route,
+        service: Service,
+    ) -> Result<SecureStream, RpcError> {
+        let (entries, mut first_refusal) = (self.lock_keyring().list_entries(), None);
+        for KeyringEntry { credentials, revocation } in entries {
+            let stream = revocation.bind_stream(self.open_stream(address, route, service).await?);
+            match SecureStream::connect(stream, &credentials, service).await {
+                Ok(stream) => {
+                    let unswitched_peer = self.lock_keyring().record_peer(
+                        &credentials,
+                        service.get_provider_role(),
+                        get_host(address),
+                    );
+                    return Ok(SecureStream { unswitched_peer, ..stream });
+                }
+                Err(error @ RpcError::Refused(_)) => _ = first_refusal.get_or_insert(error),
+                Err(error) => return Err(error),
+            }
+        }
+        Err(first_refusal.expect("a keyring has an entry"))
+    }
+
+    /// A stream to a server ends when that server's route or address changes.
+    async fn open_stream(
+        &self,
+        address: &str,
+        route: &Route,
+        service: Service,
+    ) -> Result<Box<dyn ByteStream>, RpcError> {
+        let network = &self.environment().network;
+        if service.get_provider_role() == Role::Store {
+            return Ok(network.connect(address).await?);
+        }
+        let (_, revocation) = self.routes().get_route(address);
+        Ok(match route {
+            Route::Direct => {
+                revocation.bind_stream(network.connect(&self.resolve_server_address(address)).await?)
+            }
+            Route::Tunnel { forwarder_address } => self
+                .open_tunnel(&self.get_tunnel_target(address), forwarder_address)
+                .await?
+                .into_tunnel(&revocation),
+        })
     }
 
     pub async fn listen(&self, address: &str) -> io::Result<Listener> {
@@ -228,8 +310,9 @@ impl Transport {
     ) -> Result<Incoming, RpcError> {
         let lease = self.environment().settings.lease;
         let handshake = async {
-            let (stream, credentials) = self.bind_credentials(stream);
-            let mut stream = SecureStream::accept(stream, &credentials).await?;
+            let (mut stream, credentials) =
+                SecureStream::accept(stream, |authority_id| self.lock_keyring().select_entry(authority_id))
+                    .await?;
             let result =
                 stream.answer_hello(self.config().cluster_id, credentials.role, store_id, lease).await;
             // An administrator sees the refusal at once.
@@ -237,12 +320,15 @@ impl Transport {
                 && let Some(role) = stream.get_peer_role()
                 && role != Role::Admin
             {
-                let host = peer_address.rsplit_once(':').map_or(&*peer_address, |(host, _)| host).to_owned();
+                let host = get_host(&peer_address).to_owned();
                 self.0.refused_peers.record_peer(RefusedPeer { role, host, reason: reason.clone() }, lease);
             }
-            Ok((result?, stream))
+            let (role, hello) = result?;
+            stream.unswitched_peer =
+                self.lock_keyring().record_peer(&credentials, role, get_host(&peer_address));
+            Ok((role, hello, stream))
         };
-        let ((role, hello), stream) = run_handshake(&peer_address, lease, handshake).await?;
+        let (role, hello, stream) = run_handshake(&peer_address, lease, handshake).await?;
         Ok(Incoming {
             role,
             service: hello.service,
@@ -334,7 +420,7 @@ pub struct Incoming {
     pub service: Service,
     pub peer_address: String,
     pub peer_lease: Duration,
-    stream: SecureStream,
+    pub(crate) stream: SecureStream,
     transport: Transport,
 }
 

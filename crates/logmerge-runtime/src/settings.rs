@@ -86,6 +86,8 @@ pub struct Settings {
     /// The leader's threads for relayed sessions, rounded up to a multiple of the number of followers. Each serves one
     /// connection from a follower.
     pub session_threads: usize,
+    /// Connections that one server forwards for clients that cannot reach another server.
+    pub tunnel_limit: usize,
     /// Least time between two packets in one direction between a relay and the leader.
     #[serde(with = "humantime_serde")]
     pub relay_packet_interval: Duration,
@@ -136,6 +138,7 @@ impl Default for Settings {
             relay_sessions: true,
             relay_request_rate: 15_000,
             session_threads: 6,
+            tunnel_limit: 8192,
             relay_packet_interval: Duration::from_millis(1),
             raft_entry_interval: Duration::from_millis(2),
         }
@@ -183,6 +186,7 @@ impl Settings {
             log_index_limit: kib(64)..=gib(1024),
             raft_log_size: kib(1)..=gib(16),
             session_threads: 1..=64,
+            tunnel_limit: 0..=1_000_000,
             relay_packet_interval: millis(0)..=millis(20),
             raft_entry_interval: millis(0)..=millis(20),
         }

@@ -1,4 +1,4 @@
-//! A leader that cannot do its work gives up its role.
+//! Clients that reach only some servers keep working, and the leadership stays.
 
 use std::time::Duration;
 
@@ -56,9 +56,10 @@ async fn new_leader_does_not_fence_an_awaited_client_that_reaches_only_a_followe
             TestCluster::start(Settings { commit_interval: 100 * LEASE, ..Settings::default() }).await;
         let (writer, reader) =
             (connect_client(&cluster, "writer").await, connect_client(&cluster, "reader").await);
-        let leader = cluster.wait_for_leader().await;
-        restrict_to_servers(&cluster, "writer", &[leader]);
         for round_index in 2..5 {
+            let leader = cluster.wait_for_leader().await;
+            cluster.network().heal_partitions();
+            restrict_to_servers(&cluster, "writer", &[leader]);
             let _dead_client = match has_dead_client {
                 true => Some(connect_client(&cluster, &format!("dead{round_index}")).await),
                 false => None,
@@ -66,18 +67,18 @@ async fn new_leader_does_not_fence_an_awaited_client_that_reaches_only_a_followe
             writer.write("writer", vec![round_index]).await.unwrap();
             cluster.network().isolate_host(&format!("dead{round_index}"));
             cluster.stop_node(leader).await;
-            cluster.wait_for_leader().await;
+            let successor = cluster.wait_for_leader().await;
             cluster.start_node(leader).await;
             let max_wait = if has_dead_client { LEASE * 3 / 2 } else { LEASE };
             assert_eq!(timeout(max_wait, reader.read("writer")).await.unwrap().unwrap(), vec![round_index]);
             sleep(6 * LEASE).await;
-            assert_eq!(cluster.wait_for_leader().await, leader);
+            assert_eq!(cluster.wait_for_leader().await, successor);
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn leadership_moves_to_the_only_server_that_all_clients_reach() {
+async fn leadership_stays_if_only_another_server_is_reachable_for_all_clients() {
     for offset in [1, 2] {
         let cluster = TestCluster::start(Settings::default()).await;
         let clients = [connect_client(&cluster, "first").await, connect_client(&cluster, "second").await];
@@ -88,7 +89,7 @@ async fn leadership_moves_to_the_only_server_that_all_clients_reach() {
         restrict_to_servers(&cluster, "first", &[common, other]);
         restrict_to_servers(&cluster, "second", &[common, leader]);
         sleep(3 * LEASE).await;
-        assert_eq!(cluster.wait_for_leader().await, common);
+        assert_eq!(cluster.wait_for_leader().await, leader);
         for client in clients {
             client.write("first", vec![2]).await.unwrap();
         }

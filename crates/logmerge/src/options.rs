@@ -87,11 +87,16 @@ fn start_reloading(config_path: PathBuf, transport: &Transport) {
     reload_periodically("server addresses", lease, transport.clone(), move |transport| {
         transport.update_server_addresses(&ClusterConfig::load(&config_path, &[])?)
     });
-    reload_periodically("credentials", lease / 10, transport.clone(), |transport| {
+    let runtime = tokio::runtime::Handle::current();
+    reload_periodically("credentials", lease / 10, transport.clone(), move |transport| {
         let config = transport.config();
         let credentials =
             Credentials::load(&config.credentials_directory, config.cluster_id, transport.role())?;
-        Ok(transport.replace_credentials(credentials))
+        let has_switched = transport.replace_credentials(credentials);
+        if has_switched {
+            runtime.spawn(transport.clone().retire_earlier_credentials());
+        }
+        Ok(has_switched)
     });
 }
 

@@ -1,4 +1,4 @@
-"""After a mount has died, the leadership alternates without end while three others each reach a different server.
+"""After a mount has died, three others each reach a different server. All must keep working, under one leader.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 The three append to one file. With --control no mount has died.
@@ -11,6 +11,7 @@ import time
 
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
+from fixture.partial_partitions import count_terms, restrict_to_server
 from fixture.processes import start_process
 
 LEASE_SECONDS, DURATION_LEASES = 1.5, 26
@@ -32,18 +33,18 @@ def run_test(binary, directory, is_control):
     for index in range(3):
         start_process(append_repeatedly, cluster.get_mount_point(index) / "log", index)
     time.sleep(2 * LEASE_SECONDS)
+    term_count = count_terms(cluster)
     cluster.kill_nodes(cluster.mounts[3:])
     for mount, reachable_server in zip(cluster.mounts, cluster.servers, strict=False):
-        cluster.block_traffic([mount], [server for server in cluster.servers if server != reachable_server])
+        restrict_to_server(cluster, mount, reachable_server)
     initial_counts = append_counts.tolist()
     time.sleep(DURATION_LEASES * LEASE_SECONDS)
     new_counts = [count - initial for count, initial in zip(append_counts, initial_counts, strict=True)]
-    transfer_count = sum(
-        cluster.read_log(server).count("a client reaches another") for server in cluster.servers
-    )
-    print(f"expected: at most two transfers for each server in {DURATION_LEASES} leases")
-    print(f"actual:   {transfer_count=} {new_counts=}")
-    return transfer_count > 2 * len(cluster.servers)
+    failover_count = count_terms(cluster) - term_count
+    fence_count = sum(map(cluster.count_fences, cluster.mounts[:3]))
+    print(f"expected: in {DURATION_LEASES} leases, no failover, no fence, and over 10 appends by each mount")
+    print(f"actual:   {failover_count=} {fence_count=} {new_counts=}")
+    return failover_count > 0 or fence_count > 0 or min(new_counts) <= 10
 
 
 run_scenario(run_test, timeout=100, uses_tmpfs=True)

@@ -1,4 +1,4 @@
-"""Dead clients are never fenced, and the leadership alternates without end, while two mounts reach different servers.
+"""Dead clients must be fenced, and the leader must stay, while two mounts reach different servers.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 Of five mounts, two are killed, and two each reach only one follower. With --control none is killed.
@@ -10,6 +10,7 @@ import time
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
+from fixture.partial_partitions import count_terms, restrict_to_server
 
 LEASE_SECONDS, DURATION_LEASES = 1.5, 26
 
@@ -22,21 +23,21 @@ def run_test(binary, directory, is_control):
         os.mkdir(mount_point / f"directory-{index}")
         write_synced_file(mount_point / f"directory-{index}" / "file", b"x")
     time.sleep(2 * LEASE_SECONDS)
-    leader = cluster.get_leader()
+    leader, term_count = cluster.get_leader(), count_terms(cluster)
     if not is_control:
         cluster.kill_nodes(["mount-3", "mount-4"])
     for mount, follower in zip(
         cluster.mounts[:2], [server for server in cluster.servers if server != leader], strict=True
     ):
-        cluster.block_traffic([mount], [server for server in cluster.servers if server != follower])
+        restrict_to_server(cluster, mount, follower)
     time.sleep(DURATION_LEASES * LEASE_SECONDS)
-    transfer_count = sum(
-        cluster.read_log(server).count("a client reaches another") for server in cluster.servers
+    failover_count, client_count = count_terms(cluster) - term_count, cluster.get_status()["clients"]
+    fence_count, expected_count = sum(map(cluster.count_fences, cluster.mounts[:3])), 5 if is_control else 3
+    print(
+        f"expected: in {DURATION_LEASES} leases, no failover, no fence of a running mount, client_count={expected_count}"
     )
-    fence_count = cluster.read_log(leader).count('"event":"fence"')
-    print(f"expected: at most two transfers for each server in {DURATION_LEASES} leases")
-    print(f"actual:   {transfer_count=} {fence_count=}")
-    return transfer_count > 2 * len(cluster.servers)
+    print(f"actual:   {failover_count=} {fence_count=} {client_count=}")
+    return (failover_count, fence_count, client_count) != (0, 0, expected_count)
 
 
 run_scenario(run_test, timeout=100, uses_tmpfs=True)

@@ -33,9 +33,9 @@ def main(binary, directory, is_control):
     writer.join(8 * LEASE_SECONDS)
     elapsed_seconds = time.monotonic() - start_time
     transfer_count = sum(cluster.read_log(server).count("stepping down") for server in cluster.servers)
-    print("expected: the write returns after 4.4 s, or after 8.8 s with one failover")
+    print("expected: the write returns after 4.4 s, and the leader stays")
     print(f"actual: is_blocked={writer.is_alive()}, {elapsed_seconds=:.1f}, {transfer_count=}")
-    return elapsed_seconds > 2.5 * LEASE_SECONDS
+    return elapsed_seconds > 2.5 * LEASE_SECONDS or transfer_count > 0
 
 
 run_scenario(main)

@@ -1,4 +1,4 @@
-"""A leader that no client can reach keeps the leadership, blocks every mount, and then fences them all.
+"""A leader that no client can reach directly must not block or fence the mounts.
 
 Usage: leader-without-clients-keeps-leading.py LOGMERGE_BINARY [--control]
 The links between the leader and both mounts are cut. With --control, its links to the followers are cut too.
@@ -50,9 +50,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster.unblock_traffic()
     wait_until(lambda: "blocked" not in list_fsync_results(), 30)
     contents = [(cluster.get_mount_point(0) / f"file-{index}").read_bytes() for index in range(2)]
-    print(
-        "expected: the mounts reach two of three servers and every store, so fsync succeeds after a failover"
-    )
+    print("expected: the mounts reach two of three servers and every store, so fsync succeeds")
     print(
         "actual:   "
         + (

@@ -1,4 +1,4 @@
-"""Three live mounts each reach a different server: the leadership alternates without end, and calls do not complete.
+"""Three live mounts each reach a different server. Their calls must complete, without a fence or a failover.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control] [--private] [--connected] [--lease=SECONDS] [--duration=LEASES]
 Each mount appends to one shared file (--private: to its own) and calls fsync. No process is killed or restarted.
@@ -14,6 +14,7 @@ import time
 from fixture.files import read_file, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
+from fixture.partial_partitions import count_terms, restrict_to_server
 from fixture.processes import require, start_process, wait_for_exit
 
 OPTIONS = dict(argument.split("=") for argument in sys.argv if "=" in argument)
@@ -79,14 +80,14 @@ def run_test(binary, directory, is_control):
         for index, name in enumerate(names)
     ]
     time.sleep(2 * LEASE_SECONDS)
+    term_count = count_terms(cluster)
     for mount, server in zip(cluster.mounts[: 1 if is_control else partitioned_count], cluster.servers * 2):
-        cluster.block_traffic([mount], [other for other in cluster.servers if other != server])
+        restrict_to_server(cluster, mount, server)
     start_time = time.monotonic()
     time.sleep(DURATION_LEASES * LEASE_SECONDS)
     end_time = time.monotonic()
-    transfer_count = sum(
-        cluster.read_log(server).count("a client reaches another") for server in cluster.servers
-    )
+    failover_count = count_terms(cluster) - term_count
+    fence_count = sum(map(cluster.count_fences, cluster.mounts))
     cluster.unblock_traffic()
     (directory / "stop").touch()
     require(all(wait_for_exit(process_id, 20) == 0 for process_id in process_ids), "a writer did not end")
@@ -104,13 +105,13 @@ def run_test(binary, directory, is_control):
     append_counts = dict(collections.Counter(event["mount"] for event in completed))
     violation_count = count_violations(events, cluster.get_mount_point(0))
     print(
-        f"expected: in {DURATION_LEASES} leases, at most 6 transfers, and some mount (--connected: the last) completes a call every 6 leases"
+        f"expected: in {DURATION_LEASES} leases, no failover or fence, and some mount (--connected: the last) completes a call every 6 leases"
     )
     print(
-        f"actual:   {transfer_count=} {stall_leases=:.1f} {append_counts=} {violation_count=} event_count={len(events)}",
+        f"actual:   {failover_count=} {stall_leases=:.1f} {append_counts=} {violation_count=} event_count={len(events)}",
         f"fence_counts={[cluster.count_fences(mount) for mount in cluster.mounts]}",
     )
-    return stall_leases > 6 or transfer_count > 6 or violation_count
+    return stall_leases > 6 or failover_count or fence_count or violation_count
 
 
 run_scenario(run_test, timeout=250, uses_tmpfs=True)

@@ -25,7 +25,7 @@ def run_test(binary, directory, is_control):
     time.sleep(25)
     cluster.unblock_traffic()
     result = try_call(os.fsync, descriptor)
-    print(f"expected: the leadership moves back, and fsync succeeds\nactual:   {result}")
+    print(f"expected: fsync succeeds\nactual:   {result}")
     return result != "ok"
 
 

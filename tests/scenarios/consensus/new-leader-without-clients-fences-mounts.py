@@ -41,7 +41,7 @@ def main(binary: str, directory: Path, is_control: bool) -> bool:
         if any(text in line for text in ("became the leader", "fencing a client", "stepping down")):
             print(line[:170])
     fence_counts = [cluster.count_fences(mount) for mount in cluster.mounts]
-    print("expected: the leadership moves to a server that the mounts reach, and no mount is fenced")
+    print("expected: no mount is fenced")
     print(f"actual: {has_loss=}, {fence_counts=}")
     return any(fence_counts)
 

@@ -1,84 +1,44 @@
-"""Most mounts lose a new leader that has used its limited transfer, and one of them is fenced.
+"""Two of three mounts lose the leader, one after the other. Neither may be fenced, and the leader must stay.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--stagger=LEASES] [--before] [--kill]
-One transfer for mount-0 alone uses the first leader's limit. The network is repaired, and restarts return the leadership.
-mount-0 then loses that server, and mount-1 does so --stagger leases later. mount-2 reads a file that mount-0 has locked and written.
-With --control no transfer precedes. With --before both lose the server before it leads again.
-With --kill, mount-0 is killed 0.8 leases into the term, and the wait of the read is checked against W11.
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--tie]
+mount-0 first loses that server alone. The network is repaired, and restarts return the leadership to it. Both mounts then lose it.
+Each time, mount-2 reads a file that mount-0 has locked and written. With --tie, mount-1 comes first, and also loses the next
+server in cyclic order. With --control no packet is dropped.
 """
 
-import fcntl
-import os
 import sys
+import threading
 import time
+from pathlib import Path
 
-from fixture.files import read_file, try_call, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import log_message, require, start_child, wait_until
+from fixture.partial_partitions import has_loss_or_failover, open_locked_file, restart_until_leader
 
-OPTIONS = dict(argument.split("=") for argument in sys.argv if "=" in argument)
-LEASE_SECONDS, STAGGER_LEASES = 4, float(OPTIONS.get("--stagger", 0.25))
+LEASE_SECONDS = 4
 
 
-def run_test(binary, directory, is_control):
+def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster = NetworkCluster(binary, directory, settings=[f"lease={LEASE_SECONDS}s"], store_capacity="1GiB")
-    path, first_leader = cluster.get_mount_point(0) / "file", cluster.get_leader()
-    write_synced_file(path, b"")
-    if is_control:
-        cluster.stop_nodes(first_leader)
-        cluster.start_nodes([first_leader])
-    else:
-        time.sleep(1.3 * LEASE_SECONDS)
-        cluster.block_traffic(["mount-0"], [first_leader])
-        require(wait_until(lambda: cluster.get_leader() != first_leader, 3 * LEASE_SECONDS), "no transfer")
-        cluster.unblock_traffic()
-    cluster.wait_for_health()
-    if "--before" in sys.argv:
-        cluster.block_traffic(["mount-0", "mount-1"], [first_leader])
-    write_synced_file(path, b"")
-    descriptor = os.open(path, os.O_WRONLY)
-    fcntl.flock(descriptor, fcntl.LOCK_EX)
-    for _ in range(10):
-        if (leader := cluster.get_leader()) == first_leader:
-            break
-        cluster.wait_for_health()
-        os.write(descriptor, b"x")
-        cluster.stop_nodes(leader)
-        cluster.start_nodes([leader])
-    require(leader == first_leader and cluster.count_fences("mount-0") == 0, "no return, or an early fence")
-    log_message(f"{first_leader} leads again")
-    if "--before" not in sys.argv:
-        os.write(descriptor, b"y")
-        os.fsync(descriptor)
-        os.write(descriptor, b"z")
-        cluster.block_traffic(["mount-0"], [first_leader])
-    start_time = time.monotonic()
-    get_read_result = start_child(lambda: (read_file(cluster.get_mount_point(2) / "file"), time.monotonic()))
-    if "--before" not in sys.argv:
-        time.sleep(STAGGER_LEASES * LEASE_SECONDS)
-        cluster.block_traffic(["mount-1"], [first_leader])
-    if "--kill" in sys.argv:
-        time.sleep(max(0, start_time + 0.8 * LEASE_SECONDS - time.monotonic()))
-        cluster.kill_nodes(["mount-0"])
-        kill_time = time.monotonic()
-        wait_leases = (get_read_result()[1] - kill_time) / LEASE_SECONDS
-        print(f"expected: the read returns at most 1.1 leases after the kill\nactual:   {wait_leases=:.2f}")
-        return wait_leases > 1.25
-    wait_until(lambda: cluster.get_leader() != first_leader, 3 * LEASE_SECONDS, 0.2)
-    log_message(
-        f"leader={cluster.get_leader()} after {(time.monotonic() - start_time) / LEASE_SECONDS:.2f} leases"
-    )
+    descriptor, leader = open_locked_file(cluster), cluster.get_leader()
+
+    def block_servers(mount: str, servers: list[str]) -> None:
+        cluster.block_traffic([mount], [] if is_control else servers)
+
+    if has_loss_or_failover(cluster, descriptor, lambda: block_servers("mount-0", [leader])):
+        return True
     cluster.unblock_traffic()
-    result, (contents, end_time) = try_call(os.fsync, descriptor), get_read_result()
-    for line in cluster.read_log(first_leader).splitlines():
-        if "stepping down" in line or "fenc" in line or "lead" in line and "-v" in sys.argv:
-            print(line[:200])
-    print(
-        f"expected: fsync='ok'\nactual:   fsync={result!r} {contents=} wait_leases={(end_time - start_time) / LEASE_SECONDS:.2f}",
-        f"fence_counts={[cluster.count_fences(mount) for mount in cluster.mounts]}",
-    )
-    return result != "ok"
+    restart_until_leader(cluster, leader)
+
+    def block_both_mounts() -> None:
+        if "--tie" in sys.argv:
+            block_servers("mount-1", [leader, cluster.servers[(cluster.servers.index(leader) + 1) % 3]])
+            time.sleep(0.15 * LEASE_SECONDS)
+        else:
+            threading.Timer(0.25 * LEASE_SECONDS, block_servers, ("mount-1", [leader])).start()
+        block_servers("mount-0", [leader])
+
+    return has_loss_or_failover(cluster, descriptor, block_both_mounts)
 
 
-run_scenario(run_test, timeout=70, uses_tmpfs=True)
+run_scenario(run_test, timeout=120, uses_tmpfs=True)

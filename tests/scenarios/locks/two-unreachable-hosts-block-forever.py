@@ -47,9 +47,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         f"shards per shard server: {count_shards(cluster)}; conditions: "
         f"{[server['condition'] for server in status['shard_servers']]}; healthy={status['healthy']}"
     )
-    print(
-        "expected: the shards leave every host that two clients cannot reach, and the reads finish in about 5 s"
-    )
+    print("expected: the reads finish within 5 s")
     print(
         "actual:   "
         + (

@@ -20,7 +20,7 @@ def are_shards_moved(status):
 
 
 def run_test(binary, directory, is_control):
-    settings = ["lease=5s", "commit_interval=100ms"]
+    settings = ["lease=5s", "commit_interval=100ms", "tunnel_limit=0"]
     # With one server, which has no follower, the shard server hosts every shard.
     cluster = NetworkCluster(
         binary, directory, server_count=1, shard_server_count=1, settings=settings, store_capacity="256MiB"

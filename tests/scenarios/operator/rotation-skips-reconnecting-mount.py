@@ -1,4 +1,4 @@
-"""`credentials rotate` succeeds without a warning while a mount is reconnecting, and that mount loses acknowledged writes.
+"""A mount that is reconnecting during `credentials rotate` must keep its acknowledged writes.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 The leader is restarted during the command, and one mount's packets to the servers are dropped until the command returns,
@@ -46,10 +46,8 @@ def run_test(binary, directory, is_control):
     copy_credentials()
     wait_for_exit(reader_id, 30)
     result = try_call(os.fsync, descriptor)
-    print(
-        f"expected: a warning, or fsync succeeds\nactual:   has_warning={'warning' in output}, fsync={result}, contents={read_file(reader_path)}"
-    )
-    return result != "ok" and "warning" not in output
+    print(f"expected: fsync succeeds\nactual:   fsync={result}, contents={read_file(reader_path)}")
+    return result != "ok"
 
 
 run_scenario(run_test, uses_tmpfs=True)

@@ -36,6 +36,10 @@ def run_test(binary, directory, is_control):
         time.sleep(3)
         start_process(reader_path.read_bytes)
         time.sleep(9)
+        exit_status, output = cluster.run_admin("credentials", "status")
+        if exit_status == 0 or f"client at {cluster.addresses['mount-1']} has not switched" not in output:
+            print(f"expected: `credentials status` names the late mount\nactual:   {output}")
+            return True
     copy_credentials()
     if "--lock" in sys.argv:
         result = try_call(fcntl.flock, os.open(reader_path, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
@@ -43,7 +47,7 @@ def run_test(binary, directory, is_control):
         return result == "ok"
     result = try_call(os.fsync, descriptor)
     print(f"expected: fsync succeeds\nactual:   {result}")
-    return result != "ok"
+    return result != "ok" or cluster.count_fences("mount-1") > 0
 
 
 run_scenario(run_test)

@@ -1,4 +1,4 @@
-"""A mount that gets its new credentials late is fenced although nobody waits for it, if the rotation causes an election.
+"""A mount that gets its new credentials late is fenced although nobody waits for it, if a forced rotation causes an election.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 With --control the leader gets its credentials together with the other servers.
@@ -38,7 +38,7 @@ def run_test(binary, directory, is_control):
     os.write(descriptor, b"result")
 
     leader, term_count = cluster.get_leader(), count_terms()
-    cluster.check_command("credentials", "rotate")
+    cluster.check_command("credentials", "rotate", "--force")
     for server in cluster.servers:
         if is_control or server != leader:
             copy_credentials(server)

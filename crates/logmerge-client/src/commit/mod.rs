@@ -15,7 +15,6 @@
 mod committed_items;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
@@ -261,11 +260,7 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
     loop {
         let remaining = {
             let mut state = shared.state.lock();
-            let interval = if state.process.rotation.is_some() {
-                Duration::ZERO
-            } else {
-                shared.settings().commit_interval
-            };
+            let interval = shared.settings().commit_interval;
             let deadline = state.items.open.first_write_time.map(|time| time + interval);
             let remaining = deadline.map(|deadline| deadline.saturating_sub(state.get_monotonic_time()));
             if let Some(remaining) = remaining {

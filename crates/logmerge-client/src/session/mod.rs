@@ -1,14 +1,13 @@
 //! Finds the leader, keeps a stream to it, renews the lease, and rejoins after a fence.
 //!
-//! When renewals go unanswered the client probes the other servers but keeps its stream. It leaves only for a
-//! server that says `Ready`, so a slow leader loses no clients and a dead one is replaced as soon as its
-//! successor is elected.
+//! After one unanswered renewal the client checks its route to the leader. After two it probes the other servers, but
+//! keeps its stream. It leaves only for a server that says `Ready`, so a slow leader loses no clients and a dead one is
+//! replaced as soon as its successor is elected.
 
 mod rejoin;
 mod store_probes;
 mod store_stall;
 pub(crate) mod stream;
-mod unreachable_leader;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -16,12 +15,11 @@ use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
 use logmerge_rpc::messages::{ClientMessage, FenceRecord, ServerMessage};
-use logmerge_rpc::{PendingRotation, Receiver, RpcError, Sender, Service};
+use logmerge_rpc::{Receiver, RpcError, Sender, Service};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use self::unreachable_leader::report_during_search;
 use crate::client::Shared;
 use crate::commit::run_commits;
 use crate::shards::maintain_connections;
@@ -150,8 +148,7 @@ pub(crate) async fn find_first_leader(shared: &Shared) -> Result<LeaderConnectio
         }
         result
     };
-    let search = future::select_all((0..server_count).map(|index| probe(index).boxed()));
-    report_during_search(shared, search).await.0
+    future::select_all((0..server_count).map(|index| probe(index).boxed())).await.0
 }
 
 /// Probes every server, each after the delay that `get_delay` returns for its index.
@@ -169,7 +166,7 @@ async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Durati
             }
         })
     });
-    report_during_search(shared, future::select_all(probes)).await.0
+    future::select_all(probes).await.0
 }
 
 /// Runs one registration after another until the client is closed.
@@ -254,7 +251,6 @@ async fn run_stream(
     let mut unanswered_renewal_count = 1;
     let mut search: Option<BoxFuture<'_, LeaderConnection>> = None;
     let mut relay_search: Option<BoxFuture<'_, LeaderConnection>> = None;
-    let mut rotation_commit: Option<BoxFuture<'_, ()>> = None;
     let mut relay_timer = std::pin::pin!(sleep(lease / RELAY_CHECKS_PER_LEASE));
     let mut silent_check_count = 0;
     let mut progress_count = shared.blocks.get_write_progress_count();
@@ -263,6 +259,10 @@ async fn run_stream(
             biased;
             () = &mut renewal_timer => {
                 renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                if is_open && unanswered_renewal_count == 1 {
+                    let peer_index = relay_index.map_or(server_index, |index| index as usize);
+                    shared.transport.request_route_check(&shared.transport.server_addresses()[peer_index]);
+                }
                 if unanswered_renewal_count == 2 {
                     // The connection alone may be broken, so this server is probed too, before the lease expires.
                     // A leader that is processing every client's report gets longer.
@@ -278,7 +278,7 @@ async fn run_stream(
                     let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
                     state.extend_revocations(progress_count > previous_count);
                     state.log_overdue_revocation();
-                    state.finish_shard_period(unanswered_renewal_count == 1);
+                    state.finish_shard_period(&shared.transport, unanswered_renewal_count == 1);
                     state.send(ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                 }
             }
@@ -311,12 +311,6 @@ async fn run_stream(
                     Ok(ServerMessage::LeaseRenewed { sent_at, leader_time }) => {
                         (unanswered_renewal_count, search) = (0, None);
                         state.renew_lease(sent_at, leader_time);
-                        state.process.rotation.take_if(|rotation| rotation.get_remaining_time(sent_at).is_none());
-                    }
-                    Ok(ServerMessage::RotationAnnounced(timeout)) => {
-                        state.process.rotation = Some(PendingRotation::new(&shared.transport, timeout));
-                        let transaction = state.start_commit();
-                        rotation_commit = Some(async move { _ = transaction.wait_for_commit().await }.boxed());
                     }
                     Ok(ServerMessage::Ready) => {
                         let delay = choose_delay(shared, lease);
@@ -349,10 +343,6 @@ async fn run_stream(
                 if silent_check_count == SILENT_RELAY_CHECKS {
                     relay_search = Some(find_leader(shared, |_| None).boxed());
                 }
-            }
-            Some(()) = OptionFuture::from(rotation_commit.as_mut()) => {
-                rotation_commit = None;
-                shared.state.lock().send(ClientMessage::RotationPrepared);
             }
             Ok(()) = leader_hints.changed() => {
                 if leader_hints.borrow().is_some_and(|index| index as usize != server_index) {

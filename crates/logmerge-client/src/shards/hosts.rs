@@ -1,7 +1,7 @@
 //! Keeps a connection to each host of the shard map.
 //!
 //! There are no heartbeats. The leader notices a failed host and sends a new map. The client pings a host only when one of them
-//! waits for the other or another host is silent, and tells the leader of a host that it cannot reach while it can reach the leader.
+//! waits for the other or another host is silent, and tells the leader of a host that it reaches on no route while it reaches the leader.
 
 use std::convert::Infallible;
 
@@ -9,7 +9,7 @@ use futures::StreamExt;
 use futures::future::OptionFuture;
 use futures::stream::FuturesUnordered;
 use logmerge_rpc::messages::{ClientHostMessage, ClientMessage, HostId, HostSpec, ServerHostMessage};
-use logmerge_rpc::{Receiver, Sender, Service};
+use logmerge_rpc::{Receiver, Sender, Service, Transport};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::{CancellationToken, DropGuard};
@@ -18,6 +18,8 @@ use crate::client::Shared;
 use crate::session::stream::queue_or_close;
 use crate::state::State;
 
+/// Periods between lease renewals after which an unanswered ping causes a check of the route. The first may be short.
+const ROUTE_CHECK_PERIODS: u32 = 2;
 /// Periods between lease renewals after which an unanswered ping ends its connection, and is reported to the leader.
 const PING_TIMEOUT_PERIODS: u32 = 3;
 
@@ -71,7 +73,7 @@ impl State {
     }
 
     /// Call it last before each lease renewal. Sends the deferred messages, and checks the silent hosts.
-    pub fn finish_shard_period(&mut self, has_leader_answered: bool) {
+    pub fn finish_shard_period(&mut self, transport: &Transport, has_leader_answered: bool) {
         self.report_grant_counts();
         let (host_count, mut unreachable_ids) = (self.shards.hosts.len(), Vec::new());
         // One fault often affects several hosts. Detecting them in turn would move the shards from each to the next.
@@ -88,6 +90,9 @@ impl State {
                 );
             }
             host.ping_age = host.ping_age.map(|age| age + 1);
+            if host.ping_age == Some(ROUTE_CHECK_PERIODS) {
+                transport.request_route_check(host.spec.get_address(transport.server_addresses()));
+            }
             let mut streams = self.shards.streams.values().filter(|stream| stream.host_id == host_id);
             let received_count = std::mem::take(&mut host.received_count);
             if received_count == 0 && (has_silent_host || streams.any(|stream| !stream.requests.is_empty())) {

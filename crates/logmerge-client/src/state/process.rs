@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::sync::Weak;
 
 use logmerge_format::Sequence;
-use logmerge_rpc::PendingRotation;
 use logmerge_rpc::messages::{RaftPosition, Refusal, WitnessRecord};
 
 use super::hybrid_clock::HybridClock;
@@ -29,8 +28,6 @@ pub(crate) struct ProcessState {
     pub lease: Lease,
     /// From the last `Opened`, advanced by each later view, allocation and commit.
     pub last_position: Option<WitnessRecord>,
-    /// Set from its announcement until the first renewal after its end.
-    pub rotation: Option<PendingRotation>,
     /// The uids of the advisory locks that a registration could not reclaim.
     pub lost_lock_uids: BTreeSet<u32>,
     /// As last reported to the leader.

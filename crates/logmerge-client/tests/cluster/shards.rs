@@ -48,6 +48,12 @@ async fn start_sharded_cluster<const N: usize>() -> (TestCluster, [Client; N]) {
     start_with_settings(Settings { commit_interval: SECOND * 3600, ..Settings::default() }).await
 }
 
+/// No server forwards a connection, as when each has reached its `tunnel_limit`.
+async fn start_cluster_without_tunnels<const N: usize>() -> (TestCluster, [Client; N]) {
+    start_with_settings(Settings { commit_interval: SECOND * 3600, tunnel_limit: 0, ..Settings::default() })
+        .await
+}
+
 /// Returns inodes of unallocated groups, each of another one, whose shards are on `host`.
 async fn find_inodes<const N: usize>(cluster: &TestCluster, host: NodeId) -> [InodeNumber; N] {
     let map = get_map(cluster).await;
@@ -290,7 +296,7 @@ async fn host_that_several_clients_cannot_reach_gets_none_of_them_fenced() {
 #[tokio::test(start_paused = true)]
 async fn shards_leave_every_host_that_one_client_cannot_reach() {
     for (host_count, max_duration) in [(1, SECOND * 6), (3, SECOND * 7), (5, SECOND * 7)] {
-        let (cluster, [writer, reader, _idle_clients @ ..]) = start_sharded_cluster::<5>().await;
+        let (cluster, [writer, reader, _idle_clients @ ..]) = start_cluster_without_tunnels::<5>().await;
         let leader = cluster.wait_for_leader().await;
         let [held_key, free_key] = find_keys(&cluster, HOST).await;
         put_item(&writer, &held_key, "value").await;
@@ -313,7 +319,7 @@ async fn shards_leave_every_host_that_one_client_cannot_reach() {
 
 #[tokio::test(start_paused = true)]
 async fn shard_servers_that_no_client_can_reach_lose_their_shards() {
-    let (cluster, [client]) = start_sharded_cluster().await;
+    let (cluster, [client]) = start_cluster_without_tunnels().await;
     let mut keys = Vec::new();
     for host in (0..3).map(NodeId::ShardServer) {
         keys.extend(find_keys::<1>(&cluster, host).await);

@@ -3,7 +3,6 @@
 use std::fmt;
 use std::time::Duration;
 
-use logmerge_format::ClientId;
 use serde::{Deserialize, Serialize};
 
 /// A voter's index, or the id of one registration of a shard server. The latter is never reused.
@@ -77,7 +76,5 @@ pub struct ServerProbe {
 pub struct ServerProbeAnswer {
     pub applied_index: u64,
     pub is_draining: bool,
-    /// The clients that reach this voter, but not the leader. `None` stands for those that are not registered.
-    pub partitioned_client_ids: Vec<Option<ClientId>>,
     pub load: ShardLoad,
 }

@@ -11,6 +11,7 @@ use super::{
     LostNode, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe, ServerProbeAnswer,
     SnapshotRequest, SnapshotResponse, StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
 };
+use crate::Role;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum ServerRequest {
@@ -36,8 +37,6 @@ pub enum ServerRequest {
         record: Option<WitnessRecord>,
         accepted_nonce: u64,
     },
-    /// From a client that finds no leader, to each server that it reaches. Answered by `Done`.
-    ReportUnreachableServers { client_id: Option<ClientId>, server_indexes: Vec<u32> },
     /// Answered by `LedgerPage`.
     ReadLedger { store_id: StoreId, first_segment_id: u64 },
     /// Answered by `LedgerChanges`.
@@ -86,8 +85,8 @@ pub enum ServerRequest {
     FenceAllClients,
     /// Administrators. Answered by `Done`.
     FreeLeakedBlocks(Vec<LeakedBlocks>),
-    /// Administrators. Sends `RotationAnnounced` to the clients. Answered by `Done` once each has committed.
-    AnnounceRotation,
+    /// Any role. Any voter answers it, by `RotationState`.
+    GetRotationState,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,6 +113,7 @@ pub enum ServerResponse {
     /// `None` if no majority answered.
     QuorumRoundTrip(Option<std::time::Duration>),
     ProbeAnswer(ServerProbeAnswer),
+    RotationState(RotationState),
     ShardServerRegistration {
         server_id: ServerId,
         generation_nonce: u64,
@@ -138,6 +138,22 @@ pub enum ServerError {
     /// Repeating the request does not help.
     #[error("{0}")]
     Rejected(String),
+}
+
+/// One node's progress in a rotation of the credentials.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RotationState {
+    /// Identifies its current credentials.
+    pub authority_id: Vec<u8>,
+    pub accepts_earlier_credentials: bool,
+    pub unswitched_peers: Vec<UnswitchedPeer>,
+}
+
+/// A node with which a connection uses earlier credentials.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct UnswitchedPeer {
+    pub role: Role,
+    pub host: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

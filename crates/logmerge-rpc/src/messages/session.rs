@@ -115,8 +115,6 @@ pub enum ClientMessage {
     /// Replaces the `refusals` of the report. It only affects the status.
     SetRefusals(Vec<Refusal>),
     Advisory(ClientAdvisoryMessage),
-    /// Answers `RotationAnnounced` when the client's earlier changes are committed.
-    RotationPrepared,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -191,9 +189,6 @@ pub enum ServerMessage {
     /// Asks this client to delete the orphans that nobody has open.
     SweepOrphans,
     Advisory(ServerAdvisoryMessage),
-    /// The credentials are about to be replaced, which may cut the client off. It must keep no change uncommitted for this
-    /// long, or until it has a session under new credentials.
-    RotationAnnounced(Duration),
 }
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));

@@ -59,6 +59,7 @@ async fn each_service_admits_only_its_roles() {
         (Service::Relay, Role::Server, &[Role::Server]),
         (Service::Shards, Role::Server, &[Role::Client, Role::Admin]),
         (Service::ShardControl, Role::Server, &[Role::Server]),
+        (Service::Tunnel, Role::Server, &[Role::Client, Role::Worker, Role::Admin]),
         (Service::Server, Role::Server, &Role::ALL),
         (Service::Store(StoreId(0)), Role::Store, &Role::ALL),
     ] {

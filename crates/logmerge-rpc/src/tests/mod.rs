@@ -3,7 +3,9 @@
 mod channel;
 mod handshake;
 mod requests;
+mod rotation;
 mod server_client;
+mod tunnel;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use logmerge_raft::StateReader;
-use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{ServerError, ServerId, ServerProbe, ServerProbeAnswer, ShardLoad};
+use logmerge_rpc::{Forwarder, Incoming, Transport};
 use logmerge_runtime::{Counter, Gauge, Metrics};
 
 use crate::ClusterState;
@@ -43,6 +43,7 @@ pub(crate) struct ServerContext {
     pub server_id: ServerId,
     pub state: StateReader<ClusterState>,
     pub load: Arc<ShardLoadCounters>,
+    forwarder: Arc<Forwarder>,
     get_leader_index: Arc<dyn Fn() -> Option<u32> + Send + Sync>,
 }
 
@@ -54,12 +55,19 @@ impl ServerContext {
         get_leader_index: impl Fn() -> Option<u32> + Send + Sync + 'static,
     ) -> Self {
         let load = Arc::new(ShardLoadCounters::register(&transport.environment().metrics));
-        Self { transport, server_id, state, load, get_leader_index: Arc::new(get_leader_index) }
+        let forwarder = Arc::new(Forwarder::new(transport.clone()));
+        Self { transport, server_id, state, load, forwarder, get_leader_index: Arc::new(get_leader_index) }
     }
 
     /// Returns the server index of the last known leader.
     pub fn get_leader_index(&self) -> Option<u32> {
         (self.get_leader_index)()
+    }
+
+    pub(super) async fn serve_tunnel(&self, incoming: Incoming) {
+        let list_addresses =
+            |state: &ClusterState| state.get_shard_servers().map(|(_, address)| address.to_owned()).collect();
+        self.forwarder.serve_tunnel(incoming, self.state.read_async(list_addresses).await).await;
     }
 
     pub(super) fn check_probe(&self, probe: &ServerProbe) -> Result<(), ServerError> {
@@ -78,7 +86,6 @@ impl ServerContext {
         ServerProbeAnswer {
             applied_index: self.state.applied_index(),
             is_draining: false,
-            partitioned_client_ids: Vec::new(),
             load: self.load.get_load(),
         }
     }

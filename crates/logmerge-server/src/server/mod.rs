@@ -14,7 +14,6 @@ mod snapshots;
 mod status;
 mod store_probe;
 mod threads;
-mod unreachable_leader;
 mod witnesses;
 
 use std::convert::Infallible;
@@ -26,7 +25,7 @@ use logmerge_raft::{Leadership, NotLeader, Replica, ReplicaError};
 use logmerge_rpc::messages::{ClientMessage, HostSpec, ServerId, ServerMessage};
 use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport, resume_panic};
 use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
 
@@ -36,7 +35,6 @@ use self::relay::RelayThread;
 pub(crate) use self::roster::{Member, Roster};
 pub use self::shard_server::ShardServer;
 use self::threads::ThreadPool;
-use self::unreachable_leader::{TransferLimiter, UnreachableReport};
 pub(crate) use self::witnesses::Witnesses;
 use crate::shards::ShardHost;
 use crate::{ClusterState, Command};
@@ -85,8 +83,6 @@ struct Node {
     /// Set before `leader`, which waits for the verification of the generation.
     witnesses: RwLock<Weak<Witnesses>>,
     leader_started: Notify,
-    transfer_limiter: Mutex<TransferLimiter>,
-    unreachable_report: UnreachableReport,
     /// Run the leader's side of relayed sessions.
     session_threads: ThreadPool<TaskThread>,
     /// Run the follower's side of relayed sessions, each with its own connection to the leader.
@@ -167,8 +163,6 @@ impl Server {
                 relay_threads: ThreadPool::start(executor, "relay", relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,
                 leader_started: Notify::new(),
-                transfer_limiter: Mutex::default(),
-                unreachable_report: UnreachableReport::default(),
                 transport,
                 server_index,
                 replica,
@@ -271,7 +265,6 @@ impl Node {
                 leader.sweep_log_index(),
                 limits::log_digests(leadership, leader.lease() / DIGESTS_PER_LEASE),
                 leader.roster.monitor_members(),
-                self.serve_leadership_requests(&leader),
                 leader.shards.maintain_map(),
                 leader.repair_placement(),
                 leader.monitor_server_lag(),
@@ -321,6 +314,7 @@ impl Node {
             Service::Shards => self.shard_host.serve_client(incoming).await,
             Service::ShardControl => self.shard_host.serve_server(incoming).await,
             Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
+            Service::Tunnel => self.context.serve_tunnel(incoming).await,
             Service::Server => {
                 let role = incoming.role;
                 incoming

@@ -20,11 +20,10 @@ const FORMER_ADDRESS_DELAY_LEASES: u32 = 6;
 pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
-        GetClusterMap | GetStatus => return Ok(()),
+        GetClusterMap | GetStatus | GetRotationState => return Ok(()),
         RegisterStore { .. } | ReportStore(_) | ExchangePosition { .. } => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin, Role::Server],
-        ReportUnreachableServers { .. } => &[Role::Client, Role::Admin],
         ProbeStores | Ping | MeasureQuorumRoundTrip | ProbeServer(_) | RegisterShardServer { .. } => {
             &[Role::Server]
         }
@@ -40,7 +39,6 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | DiscardNodes(_)
         | FreeLeakedBlocks(_)
         | FenceAllClients
-        | AnnounceRotation
         | ListContendedDirectories => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
@@ -99,9 +97,8 @@ impl Node {
                 let timeout = self.transport.environment().settings.lease / 10;
                 Ok(ServerResponse::ReachableStores(probe_stores(&self.transport, &addresses, timeout).await))
             }
-            (ServerRequest::ReportUnreachableServers { client_id, server_indexes }, _) => {
-                self.record_unreachable_leader(client_id, &server_indexes);
-                Ok(ServerResponse::Done)
+            (ServerRequest::GetRotationState, _) => {
+                Ok(ServerResponse::RotationState(self.transport.get_rotation_state()))
             }
             (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
             (ServerRequest::MeasureQuorumRoundTrip, _) => Ok(ServerResponse::QuorumRoundTrip(
@@ -109,9 +106,7 @@ impl Node {
             )),
             (ServerRequest::ProbeServer(probe), _) => {
                 self.context.check_probe(&probe)?;
-                let mut answer = self.context.answer_probe(&probe).await;
-                answer.partitioned_client_ids = self.take_unreachable_report(probe.leader_index);
-                Ok(ServerResponse::ProbeAnswer(answer))
+                Ok(ServerResponse::ProbeAnswer(self.context.answer_probe(&probe).await))
             }
             (ServerRequest::GetStatus, None)
                 if let Some(witnesses) = self.get_witnesses()
@@ -247,10 +242,6 @@ impl Leader {
                 self.propose_command(Command::SetNeedsDiscardFence(has_discarded_nodes)).await?;
                 ServerResponse::Done
             }
-            ServerRequest::AnnounceRotation => {
-                self.sessions.announce_rotation().await.map_err(ServerError::Rejected)?;
-                ServerResponse::Done
-            }
             ServerRequest::ListClients => {
                 ServerResponse::Clients(self.list_clients(&self.read_confirmed_state().await?))
             }
@@ -283,7 +274,7 @@ impl Leader {
             | ServerRequest::ExchangePosition { .. }
             | ServerRequest::AssessRecovery { .. }
             | ServerRequest::Ping
-            | ServerRequest::ReportUnreachableServers { .. }
+            | ServerRequest::GetRotationState
             | ServerRequest::MeasureQuorumRoundTrip
             | ServerRequest::Recover { .. } => {
                 unreachable!("Node::handle_request answers this request")

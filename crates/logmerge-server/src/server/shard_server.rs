@@ -196,6 +196,7 @@ impl Registration {
             Service::Shards => self.shard_host.serve_client(incoming).await,
             Service::ShardControl => self.shard_host.serve_server(incoming).await,
             Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
+            Service::Tunnel => self.context.serve_tunnel(incoming).await,
             Service::Server => {
                 let (role, registration) = (incoming.role, self.clone());
                 let serve = async move |incoming: Incoming| {

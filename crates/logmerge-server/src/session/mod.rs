@@ -23,7 +23,7 @@ use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ClientRefusal, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS,
     ServerMessage, StorePartition,
 };
-use logmerge_rpc::{PendingRotation, StreamReceiver, StreamSender, Transport};
+use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
 use logmerge_state::{ClusterState, Command, Output};
 use parking_lot::Mutex;
@@ -40,12 +40,9 @@ use crate::server::{ServerContext, Witnesses};
 use crate::shards::ShardCoordinator;
 
 const TIMER_TICKS_PER_LEASE: u32 = 100;
-/// The time in which a rotation's files are expected to reach every machine.
-const ROTATION_TIMEOUT: Duration = Duration::from_secs(3600);
 
 struct Context {
     environment: Environment,
-    transport: Transport,
     leadership: Leadership<ClusterState>,
     state: Mutex<SoftState>,
     cluster_state: StateReader<ClusterState>,
@@ -219,7 +216,6 @@ impl SessionService {
         let state = SoftState::new(&environment.settings, registered.keys().copied().collect(), now);
         let context = Arc::new(Context {
             state: Mutex::new(state),
-            transport: server.transport.clone(),
             cluster_state: server.state.clone(),
             shards,
             witnesses,
@@ -292,27 +288,6 @@ impl SessionService {
         eviction.await.map(drop)
     }
 
-    /// Makes the clients commit each change until they have new credentials. Fails if one has not committed its earlier changes
-    /// before the request would time out.
-    pub async fn announce_rotation(&self) -> Result<(), String> {
-        let (context, retry_base) = (&self.context, self.context.environment.settings.get_retry_base());
-        let (rotation, end_time) = (
-            PendingRotation::new(&context.transport, ROTATION_TIMEOUT),
-            context.get_time() + retry_base * 3 / 4,
-        );
-        context.state.lock().announce_rotation(rotation);
-        loop {
-            let client_ids = context.state.lock().list_unprepared_clients();
-            if client_ids.is_empty() {
-                return Ok(());
-            }
-            if context.get_time() >= end_time {
-                return Err(format!("clients have not committed (client_ids={client_ids:?})"));
-            }
-            tokio::time::sleep(retry_base / TIMER_TICKS_PER_LEASE).await;
-        }
-    }
-
     /// `is_cut_off` gets the stores that a stalled client cannot reach.
     pub fn update_store_availability(
         &self,
@@ -352,22 +327,6 @@ impl SessionService {
     pub fn update_stored_bytes(&self, stored_bytes: u64) -> Option<Instant> {
         self.context.stored_bytes.store(stored_bytes, Ordering::Relaxed);
         *self.context.space_request_time.lock()
-    }
-
-    pub fn handle_unreachable_report(&self) {
-        self.context.state.lock().handle_unreachable_report(self.context.get_time());
-    }
-
-    /// Postpones the fence of a client that is known to run, and cannot reach this leader.
-    pub fn restart_lease(&self, client_id: ClientId) {
-        if let Some(lease) = self.context.get_lease(client_id) {
-            lease.lock().extend_after_pause(self.context.get_time());
-        }
-    }
-
-    /// Whether the client has opened a stream in this term.
-    pub fn has_client_connected(&self, client_id: ClientId) -> bool {
-        self.context.get_lease(client_id).is_some_and(|lease| lease.lock().stream_number.is_some())
     }
 
     /// Of this leader and the registered clients.

@@ -8,7 +8,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, StoreId, TreeId};
-use logmerge_rpc::PendingRotation;
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientRefusal, FenceRecord,
     MAX_CLIENT_REFUSALS, Refusal, ServerMessage, SessionReport, ShardMap, StoreStall,
@@ -85,8 +84,6 @@ struct ClientState {
     /// From the first blocking request of another client that its advisory locks refused, until the last is no longer repeated.
     advisory_wait: Range<Duration>,
     refusals: Vec<Refusal>,
-    /// The client has answered the last `RotationAnnounced`.
-    is_prepared_for_rotation: bool,
 }
 
 impl ClientState {
@@ -97,13 +94,6 @@ impl ClientState {
     /// The start of the client's stall, if it is cut off from the stores.
     fn get_cut_off_time(&self) -> Option<Duration> {
         self.store_stall.as_ref().filter(|_| self.is_cut_off).map(|(start_time, _)| *start_time)
-    }
-
-    fn announce_rotation(&mut self, rotation: Option<&PendingRotation>, now: Duration) {
-        if let Some(timeout) = rotation.and_then(|rotation| rotation.get_remaining_time(now)) {
-            self.is_prepared_for_rotation = false;
-            self.send_message(ServerMessage::RotationAnnounced(timeout));
-        }
     }
 
     fn is_connected(&self) -> bool {
@@ -134,7 +124,6 @@ pub(super) struct SoftState {
     store_outage_time: Duration,
     /// The client that was last asked to sweep orphans, and when.
     last_sweep: (ClientId, Duration),
-    rotation: Option<PendingRotation>,
 }
 
 impl SoftState {
@@ -154,7 +143,6 @@ impl SoftState {
             advanced_at: now,
             store_outage_time: Duration::ZERO,
             last_sweep: (ClientId::default(), now),
-            rotation: None,
         }
     }
 
@@ -174,7 +162,6 @@ impl SoftState {
                 is_cut_off: false,
                 advisory_wait: Range::default(),
                 refusals: Vec::new(),
-                is_prepared_for_rotation: false,
             },
         );
     }
@@ -215,7 +202,6 @@ impl SoftState {
         client.outgoing = Some(outgoing);
         client.deferred.clear();
         client.refusals = report.refusals;
-        client.announce_rotation(self.rotation.as_ref(), self.advanced_at);
         client.set_store_stall(report.store_stall, self.advanced_at);
         self.store_partitions.remove_client(client_id);
         self.admission.replace_client(client_id, report.credit);
@@ -323,7 +309,6 @@ impl SoftState {
             ClientMessage::SetUnreachableStores(store_ids) => {
                 self.store_partitions.replace_report(client_id, &store_ids, self.advanced_at)
             }
-            ClientMessage::RotationPrepared => self.get_client(stream)?.is_prepared_for_rotation = true,
             ClientMessage::SetRefusals(refusals) => self.get_client(stream)?.refusals = refusals,
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Open { .. } => {
@@ -383,19 +368,8 @@ impl SoftState {
     /// Starts a tick. If the last is long ago, this leader could not receive messages, so all deadlines start anew.
     pub fn start_tick(&mut self, now: Duration) {
         if now > std::mem::replace(&mut self.advanced_at, now) + self.shortest_lease / 2 {
-            self.restart_leases(now);
-        }
-    }
-
-    fn restart_leases(&mut self, now: Duration) {
-        self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
-        self.restart_deadlines(now, |_| true);
-    }
-
-    /// A client cannot reach this leader. If none has so far, nobody waits, and their silence is no reason for a fence.
-    pub fn handle_unreachable_report(&mut self, now: Duration) {
-        if self.clients.values().all(|client| client.lease.lock().stream_number.is_none()) {
-            self.restart_leases(now);
+            self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
+            self.restart_deadlines(now, |_| true);
         }
     }
 
@@ -483,20 +457,6 @@ impl SoftState {
             *interrupted = start_time.map(|time| (time, continuation_end)).or(*interrupted);
         }
         self.broadcast_message(&ServerMessage::ShardMap(map));
-    }
-
-    /// Also applies to the streams that open before `rotation` ends.
-    pub fn announce_rotation(&mut self, rotation: PendingRotation) {
-        self.clients
-            .values_mut()
-            .for_each(|client| client.announce_rotation(Some(&rotation), self.advanced_at));
-        self.rotation = Some(rotation);
-    }
-
-    /// The clients that have not answered the announcement of a rotation.
-    pub fn list_unprepared_clients(&self) -> Vec<u64> {
-        let clients = self.clients.iter().filter(|(_, client)| !client.is_prepared_for_rotation);
-        clients.map(|(client_id, _)| client_id.0).collect()
     }
 
     pub fn broadcast_message(&self, message: &ServerMessage) {

@@ -7,6 +7,7 @@ mod merging;
 mod progress;
 mod seeds;
 mod sessions;
+mod tunnels;
 
 use std::ops::Range;
 use std::time::Duration;

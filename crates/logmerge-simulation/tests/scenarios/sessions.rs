@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use crate::*;
 
 /// Panics as soon as `leader` is not the leader.
-async fn assert_leader_unchanged(cluster: &TestCluster, leader: NodeId, duration: Duration) {
+pub async fn assert_leader_unchanged(cluster: &TestCluster, leader: NodeId, duration: Duration) {
     for _ in 0..duration.as_millis() {
         assert_eq!(cluster.find_leader(), Some(leader));
         sleep(Duration::from_millis(1)).await;

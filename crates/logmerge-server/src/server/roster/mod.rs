@@ -24,7 +24,6 @@ use tokio::time::MissedTickBehavior;
 use self::feed_tree::{FeedNode, plan_feed_tree};
 use self::member_health::{MemberHealth, ROUNDS_PER_LEASE, compute_delay_limit};
 use super::ServerContext;
-use super::unreachable_leader::LeadershipRequests;
 use crate::{ClusterState, Command};
 
 #[derive(Clone, Debug)]
@@ -52,19 +51,11 @@ pub(crate) struct Roster {
     /// The members other than the leader.
     peers: Mutex<BTreeMap<ServerId, Peer>>,
     server_registered: Notify,
-    /// The `partitioned_client_ids` of the voters' answers, until the leader takes them.
-    pub(super) leadership_requests: Mutex<LeadershipRequests>,
 }
 
 impl Roster {
     pub(super) fn new(context: ServerContext, leadership: Leadership<ClusterState>) -> Self {
-        let roster = Self {
-            context,
-            leadership,
-            peers: Mutex::default(),
-            server_registered: Notify::new(),
-            leadership_requests: Mutex::default(),
-        };
+        let roster = Self { context, leadership, peers: Mutex::default(), server_registered: Notify::new() };
         roster.update_peers(MemberHealth::for_existing_member);
         roster
     }
@@ -151,11 +142,6 @@ impl Roster {
     }
 
     fn finish_probe(&self, id: ServerId, answer: Option<ServerProbeAnswer>) {
-        if let Some(index) = id.voter_index()
-            && let Some(answer) = answer.as_ref().filter(|answer| !answer.partitioned_client_ids.is_empty())
-        {
-            self.leadership_requests.lock().entry(index).or_default().extend(&answer.partitioned_client_ids);
-        }
         self.peers.lock().entry(id).and_modify(|peer| peer.health.finish_probe(answer));
     }
 

@@ -1,0 +1,105 @@
+//! Which credentials a node accepts during and after a rotation.
+
+use std::path::Path;
+
+use tokio::time::sleep;
+
+use super::*;
+use crate::messages::{ServerError, ServerRequest, ServerResponse, UnswitchedPeer};
+
+async fn start_server(transport: Transport, address: &str) -> AbortOnDropHandle<()> {
+    let mut listener = transport.listen(address).await.unwrap();
+    AbortOnDropHandle::new(tokio::spawn(async move {
+        let mut connections = JoinSet::new();
+        loop {
+            let transport = transport.clone();
+            let get_state = move |_: ServerRequest| {
+                std::future::ready(Ok::<_, ServerError>(ServerResponse::RotationState(
+                    transport.get_rotation_state(),
+                )))
+            };
+            connections.spawn(listener.accept().await.serve_requests(1, get_state));
+        }
+    }))
+}
+
+async fn start_servers(fixture: &Fixture) -> (Vec<Transport>, Vec<AbortOnDropHandle<()>>) {
+    let servers =
+        Vec::from_iter((0..3).map(|index| fixture.create_transport(&format!("server{index}"), Role::Server)));
+    let tasks = servers
+        .iter()
+        .zip(&fixture.config.servers)
+        .map(|(server, address)| start_server(server.clone(), address));
+    (servers.clone(), futures::future::join_all(tasks).await)
+}
+
+fn create_successor(credentials: &ClusterCredentials) -> ClusterCredentials {
+    let directory = tempfile::tempdir().unwrap();
+    let path: &Path = &directory.path().join("credentials");
+    credentials.save(path).unwrap();
+    ClusterCredentials::generate_successor(CLUSTER_ID, path).unwrap()
+}
+
+fn switch_node(transport: &Transport, credentials: &ClusterCredentials) {
+    assert!(transport.replace_credentials(credentials.get_credentials(transport.role())));
+    tokio::spawn(transport.clone().retire_earlier_credentials());
+}
+
+async fn connect_to_server(transport: &Transport) -> Result<(Sender<()>, Receiver<()>), RpcError> {
+    transport.connect(SERVER_ADDRESS, Service::Server).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn earlier_credentials_are_accepted_until_every_connected_node_has_switched() {
+    let fixture = Fixture::new();
+    let ((servers, _tasks), successor) =
+        (start_servers(&fixture).await, create_successor(&fixture.credentials));
+    let [early, late] = ["early", "late"].map(|host| fixture.create_transport(host, Role::Client));
+    switch_node(&early, &successor);
+    sleep(10 * LEASE).await;
+    connect_to_server(&early).await.unwrap();
+
+    servers.iter().for_each(|server| switch_node(server, &successor));
+    let connections = [connect_to_server(&early).await.unwrap(), connect_to_server(&late).await.unwrap()];
+    sleep(10 * LEASE).await;
+    let expected_peer = UnswitchedPeer { role: Role::Client, host: "late".into() };
+    assert_eq!(servers[0].get_rotation_state().unswitched_peers, [expected_peer]);
+    late.connect::<(), ()>("server1:1", Service::Server).await.unwrap();
+
+    switch_node(&late, &successor);
+    drop(connections);
+    sleep(4 * LEASE).await;
+    for node in servers.iter().chain([&early, &late]) {
+        assert!(!node.get_rotation_state().accepts_earlier_credentials);
+    }
+    connect_to_server(&late).await.unwrap();
+    assert_error_contains(connect_to_server(&fixture.create_client_transport()).await, "were replaced");
+}
+
+#[tokio::test(start_paused = true)]
+async fn forced_rotation_ends_and_refuses_all_earlier_credentials() {
+    let forced = ClusterCredentials::generate(CLUSTER_ID);
+    // The second stands for a node that never loads the files of the forced rotation itself.
+    for last_credentials in [forced.clone(), create_successor(&forced)] {
+        let fixture = Fixture::new();
+        let ((servers, _tasks), successor) =
+            (start_servers(&fixture).await, create_successor(&fixture.credentials));
+        let clients = [fixture.create_client_transport(), fixture.create_client_transport()];
+        [&servers[0], &clients[1]].into_iter().for_each(|node| switch_node(node, &successor));
+        let connections = futures::future::try_join_all(clients.iter().map(connect_to_server)).await.unwrap();
+        switch_node(&servers[0], &last_credentials);
+        for (client, (_sender, mut receiver)) in clients.iter().zip(connections) {
+            assert!(tokio::time::timeout(LEASE / 100, receiver.receive()).await.unwrap().is_err());
+            assert_error_contains(connect_to_server(client).await, "were replaced");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn second_rotation_keeps_the_credentials_of_a_node_that_missed_the_first() {
+    let fixture = Fixture::new();
+    let ((servers, _tasks), second) = (start_servers(&fixture).await, create_successor(&fixture.credentials));
+    switch_node(&servers[0], &second);
+    switch_node(&servers[0], &create_successor(&second));
+    connect_to_server(&fixture.create_client_transport()).await.unwrap();
+}
