@@ -44,7 +44,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [kernel-file-cache](kernel-file-cache.md) | An unbounded size without the lock, and the page cache for readers | Writers wait for no idle reader | Yes |
 | [lease-expiry](lease-expiry.md) | The watchdog gets the last quarter of the lease | A stopped or cut-off mount serves no old page | Yes |
 | [kernel-link-count](kernel-link-count.md) | Discard the replies that overlap a removal | No false `ENOENT` from `link` | Yes |
-| [permission-refresh](permission-refresh.md) | Reach an inode through a temporary alias | Remote permission changes apply without privileges | Yes |
+| [permission-refresh](permission-refresh.md) | Reach an inode through a temporary alias | Remote permission changes apply at once | Yes |
 | [posix-acls](posix-acls.md) | The kernel enforces ACLs | Owners pay nothing; others 6 replies per `cat` instead of 4 | Yes |
 | [directory-moves](directory-moves.md) | Move locks that only a directory's users accept | Unrelated renames run in parallel; old kernels stay slow | Yes. The leader's move locks are gone |
 | [unmount](unmount.md) | Mount as `fuseblk` on an empty loop device | `umount` and `syncfs` wait for the commit | Yes, without the hook |

@@ -23,7 +23,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [With `--local-posix-locks`, `close` did not report a lost write](clients-close-hides-loss-with-local-locks.md) | `clients/close-hides-loss-with-local-locks` |
 | [Closing a duplicate descriptor disabled the guard for a lost lock](clients-closed-duplicate-disables-lock-guard.md) | `clients/closed-duplicate-disables-lock-guard` |
 | [Every change failed for a process that had closed its lock descriptor](clients-closed-lock-descriptor-blocks-process.md) | `clients/closed-lock-descriptor-blocks-process` |
-| [A crash leaves a part of a `writev` committed](clients-crash-commits-partial-writev.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [A crash leaves a part of a `writev` committed](clients-crash-commits-partial-writev.md) | Removed: [ext4 does the same](../one-kind-of-mount.md#ext4-does-the-same) |
 | [A descendant of a process that had lost a lock failed other processes' mappings](clients-descendant-fails-unrelated-mapping.md) | `clients/descendant-fails-unrelated-mapping` |
 | [SQLite in WAL mode still lost acknowledged transactions after a refused writeback](clients-failed-connection-keeps-old-wal-index.md) | `clients/failed-connection-keeps-old-wal-index` |
 | [A failed lock request ended the guard of a lock holder's child](clients-failed-lock-request-ends-descendant-guard.md) | `clients/failed-lock-request-ends-descendant-guard` |
@@ -88,7 +88,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`umount` waited for the servers although another namespace had the file system](clients-umount-hangs-without-leader.md) | `clients/umount-hangs-without-leader` |
 | [`logmerge umount` kept the mount, and named no inode, after a lost change of its root](clients-umount-keeps-mount-after-loss-in-root.md) | `clients/umount-keeps-mount-after-loss-in-root` |
 | [`umount` and SIGTERM dropped a linked `O_TMPFILE` file in an outage, and reported success](clients-umount-loses-linked-tmpfile.md) | `clients/umount-loses-linked-tmpfile` |
-| [Unmounting a new bind mount or a namespace's copy commits nothing](clients-umount-of-copy-skips-commit.md) | Removed with [its feature](../one-kind-of-mount.md) |
+| [Unmounting a new bind mount or a namespace's copy commits nothing](clients-umount-of-copy-skips-commit.md) | Removed: [ext4 does the same](../one-kind-of-mount.md#ext4-does-the-same) |
 | [`umount` of a `_netdev` mount committed nothing while another namespace had the file system](clients-umount-of-netdev-mount-skips-commit.md) | `clients/umount-of-netdev-mount-skips-commit` |
 | [An unmount sent `IN_CLOSE_WRITE` for a name of 256 bytes to watches of the root](clients-umount-sends-false-inotify-event.md) | `clients/umount-sends-false-inotify-event` |
 | [`umount2(2)` committed nothing while only another namespace or a newer bind mount had the file system](clients-umount-system-call-skips-commit.md) | Removed with [its feature](../one-kind-of-mount.md) |

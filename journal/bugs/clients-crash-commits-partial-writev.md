@@ -1,6 +1,8 @@
 # A crash leaves a part of a `writev` committed
 
-Script: `clients/crash-commits-partial-writev`, an expected failure, from a lead of a tester (a model). At 465e3c4, 10 of 12 files were torn.
+**Closed, and its scenario removed:** ext4 does the same. See [one kind of mount](../one-kind-of-mount.md).
+
+Script: `clients/crash-commits-partial-writev`, from a lead of a tester (a model). At 465e3c4, 10 of 12 files were torn.
 
 **Cause.** `fuse_direct_io` sends a WRITE for each 256 segments, and `fuse_send_write` puts nothing in a request that shows another to follow. Each is an operation of its own.
 Any commit can come between two, and on a mount that is not `fuseblk` one always does. A release also stops waiting for the next part after an eighth of a lease without a commit.

@@ -1,6 +1,8 @@
 # `umount(2)` gives `EBUSY` in the first milliseconds of a mount
 
-Open, with no attempt. `clients/umount-busy-after-start` shows it. With delays of up to 18 ms, 5 of 60 calls failed on read-only mounts, and 4 of 60 on writable ones.
+**Fixed** by [one kind of mount](../one-kind-of-mount.md). The scenario now passes; the rest describes the earlier builds.
+
+`clients/umount-busy-after-start` shows it. With delays of up to 18 ms, 5 of 60 calls failed on read-only mounts, and 4 of 60 on writable ones.
 
 A tester (a model) reported it for `umount` on a read-only mount. That program did not fail in over 200 later runs.
 

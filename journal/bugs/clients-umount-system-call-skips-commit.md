@@ -1,5 +1,7 @@
 # `umount2(2)` committed nothing while only another namespace or a newer bind mount had the file system
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Scripts and tests: `clients/umount-system-call-skips-commit` and `clients/umount-without-hook-skips-commit`. A model found it while fixing [the other cases](clients-system-calls-commit-nothing.md).
 
 The call succeeded, and a crash then lost the changes since the last commit.

@@ -1,5 +1,7 @@
 # Some forms of `umount` committed nothing while another namespace had the file system
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script and test: `clients/umount-with-relative-path-skips-commit`. Found by a tester (a model).
 
 With a relative path, `--lazy` or `-c`, the command succeeded, and a crash then lost the changes since the last commit.

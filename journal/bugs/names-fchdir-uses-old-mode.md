@@ -1,6 +1,8 @@
 # The first check through a descriptor uses an old mode, on an inode that its mount cannot refresh
 
-Open. It is what remains of [`names/access-uses-old-mode`](names-access-uses-old-mode.md). A model showed it with `names/fchdir-uses-old-mode`, in 32 to 95 of 200 calls.
+**Fixed** by [one kind of mount](../one-kind-of-mount.md). The scenario now passes; the rest describes the earlier builds.
+
+It is what remains of [`names/access-uses-old-mode`](names-access-uses-old-mode.md). A model showed it with `names/fchdir-uses-old-mode`, in 32 to 95 of 200 calls.
 
 **Cause.** `fchdir`, and a walk that starts at the inode, send one GETATTR, from `fuse_perm_getattr`. `fuse_do_getattr` reads the attribute version before it queues the request, so the invalidation for a concurrent read of the ACL can spoil it before the mount knows of it or of the new mode.
 `fchdir` is not repeated after `ESTALE`. Writes to an unreachable file discard replies too, and the mount does not delay those that have started.

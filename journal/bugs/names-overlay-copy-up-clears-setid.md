@@ -1,5 +1,7 @@
 # An overlayfs copy-up cleared the set-id bits
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/overlay-copy-up-clears-setid`. Found by a tester (a model).
 
 **Cause.** A copy-up sets the mode and then the owner. The mount clears the bits at every change of owner, and FUSE does not tell the two callers apart.

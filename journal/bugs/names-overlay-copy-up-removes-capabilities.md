@@ -1,5 +1,7 @@
 # An overlayfs copy-up removed file capabilities
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/overlay-copy-up-removes-capabilities`. Found by a tester (a model). A `chown` or `truncate` that caused the copy also failed with `ENODATA`.
 
 **Cause.** `ovl_copy_up_metadata` copies the xattrs and then calls `ovl_set_size` and `ovl_set_attr`. The mount deleted `security.capability` at each change of the size or owner.

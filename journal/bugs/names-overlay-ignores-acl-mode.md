@@ -1,5 +1,7 @@
 # overlayfs ignored the mode that an ACL had set
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Found by a tester, a model. The test is the scenario `names/overlay-ignores-acl-mode`.
 
 **Symptom.** Other users read a file of mode 0600, and could not read the result of `cp -p`.

@@ -1,5 +1,7 @@
 # On overlayfs, a link was unusable once another file had its first name
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 It remained of [`names/overlay-link-unusable`](names-overlay-link-unusable.md). A model showed it with `names/overlay-link-unusable-after-name-reuse`.
 
 **Cause.** overlayfs revalidates the removed dentry and the new one with the same LOOKUP, and confirming the old file would unhash the new one.

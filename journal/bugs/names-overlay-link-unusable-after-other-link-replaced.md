@@ -1,5 +1,7 @@
 # On overlayfs, a link was unusable after a rename over another link
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/overlay-link-unusable-after-other-link-replaced`, which is also its test. Found by a tester (a model). Every call on the link gave `ESTALE` once the file's first name was reused.
 
 **Cause.** The rename forces a revalidation of the removed first dentry. The mount confirmed it with a TTL of 0, which replaced [the unlimited one](names-overlay-link-unusable-after-name-reuse.md).

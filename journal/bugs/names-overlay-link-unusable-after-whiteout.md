@@ -1,5 +1,7 @@
 # On overlayfs, `ln a b; rm a` of a lower file made `b` unusable
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/overlay-link-unusable-after-whiteout`. Found by a tester (a model).
 
 **Cause.** overlayfs removes the name by renaming a whiteout over it. The revalidation of the file's first dentry then found that whiteout.

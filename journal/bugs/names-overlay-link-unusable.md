@@ -1,5 +1,7 @@
 # On overlayfs, a link is unusable while the file is open without its first name
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Found by a tester, a model. The test is the scenario `names/overlay-link-unusable`.
 
 **Cause.** overlayfs keeps revalidating the first upper dentry of an inode, even after that has lost its name.

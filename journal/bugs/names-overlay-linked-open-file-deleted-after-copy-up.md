@@ -1,5 +1,7 @@
 # An open lower file with two links was deleted after its copy-up
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/overlay-linked-open-file-deleted-after-copy-up`. Found by a tester (a model). Reads of the earlier descriptor failed with `ESTALE`.
 
 **Cause.** [The fix for one link](names-overlay-open-file-deleted-after-copy-up.md) recognized a copy by its `origin` xattr, which `ovl_do_copy_up` omits when it breaks a link. Its table also ignored every copy after the 65,536th.

@@ -1,5 +1,7 @@
 # On overlayfs, a file that was opened before its copy-up was deleted while open
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/overlay-open-file-deleted-after-copy-up`. Found by a tester (a model).
 
 **Cause.** overlayfs opens the copy only at the descriptor's next use. Until then the mount has no handle, so the removal of the last name deleted the inode.

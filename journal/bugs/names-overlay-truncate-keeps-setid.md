@@ -1,5 +1,7 @@
 # On overlayfs, another user's truncation kept the set-id bits
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/overlay-truncate-keeps-setid`. Found by a tester (a model).
 
 **Cause.** With `FUSE_HANDLE_KILLPRIV_V2` the mount relied on the request's flag. The kernel derives that from the current credentials, which overlayfs has replaced with its mounter's.

@@ -1,5 +1,7 @@
 # A user in a rootless container could not change its own files on overlayfs
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script: `names/rootless-overlay-eperm`. Found by a tester (a model).
 
 `chmod` and `utime` failed at b1c06c7 too. `touch` and copy-up were regressions from [the checks inside each operation](names-old-owner-sets-acl.md).

@@ -1,5 +1,7 @@
 # `umount` committed nothing if another namespace or a newer bind mount had the file system
 
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
 Script and test: `operator/umount-skips-commit-with-other-mount`. Found by a tester (a model).
 
 **Cause.** A regression from [removing the commit for that command](operator-umount-waits-despite-bind-mount.md).

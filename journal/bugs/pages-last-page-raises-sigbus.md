@@ -1,5 +1,7 @@
 # The last page of a mapping on a covered or detached mount raises `SIGBUS`
 
+**Fixed** by [one kind of mount](../one-kind-of-mount.md). The scenario now passes; the rest describes the earlier builds.
+
 Script: `pages/last-page-raises-sigbus`. It is the open remainder of [K36](pages-detached-mount-raises-sigbus.md).
 
 **Failed attempt.** A short READ lowers the size without a path to the file, and with that the script passed. But `fuse_read_update_size` ignores that size after any notification since the request, and

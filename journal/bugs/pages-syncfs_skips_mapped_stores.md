@@ -1,6 +1,8 @@
 # A `syncfs` that the kernel does not forward commits no store through a mapping
 
-Script and test: `pages/syncfs_skips_mapped_stores`, an expected failure. Found while adding [synchronous commits](../synchronous-commits.md).
+**Fixed** by [one kind of mount](../one-kind-of-mount.md). The scenario now passes; the rest describes the earlier builds.
+
+Script and test: `pages/syncfs_skips_mapped_stores`. Found while adding [synchronous commits](../synchronous-commits.md).
 
 **Open: the kernel waits for no reply,** so a commit before the reply to each writeback would not help.
 

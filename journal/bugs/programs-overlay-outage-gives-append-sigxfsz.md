@@ -1,6 +1,8 @@
 # In a server outage, an append through overlayfs gets `SIGXFSZ`
 
-Script and test: `programs/overlay-outage-gives-append-sigxfsz`, an expected failure. Found by a tester (a model), in 2 of 2 runs.
+**Closed, and its scenario removed:** its trigger or guarantee ended with [one kind of mount](../one-kind-of-mount.md).
+
+Script and test: `programs/overlay-outage-gives-append-sigxfsz`. Found by a tester (a model), in 2 of 2 runs.
 
 **How it shows.** A process with a 1 GiB `RLIMIT_FSIZE` has a short file open `O_RDWR | O_APPEND` through overlayfs. An append during a server outage of over a lease kills it.
 

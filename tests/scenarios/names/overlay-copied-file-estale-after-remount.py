@@ -1,7 +1,8 @@
 """Once an overlay is mounted again with a cold cache, each file that it had copied up works for one call and then fails with ESTALE.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--same-node] [--options=OVERLAY_OPTIONS]
-The lower layer is on logmerge. The second overlay mount is on another node, or with --same-node on the first after a remount of logmerge.
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--same-node]
+The overlay has index=on, and its lower layer is on logmerge.
+The second overlay mount is on another node, or with --same-node on the first after a remount of logmerge.
 --control looks the lower file up first, so that the kernel has a connected dentry of it.
 With --link the lower file has two links.
 """
@@ -15,8 +16,6 @@ from fixture.isolation import run_scenario
 from fixture.local_cluster import LocalCluster
 from fixture.processes import run_command, run_shell
 
-EXTRA_OPTIONS = "".join(f",{word[10:]}" for word in sys.argv if word.startswith("--options="))
-
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster = LocalCluster(binary, directory, "--workers=1", "--store-capacity=1GiB", mount_count=2)
@@ -27,7 +26,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
 
     def mount_overlay() -> None:
         options = ",".join(f"{name}dir={get_layer(name)}" for name in ("lower", "upper", "work"))
-        run_command("mount", "--mkdir", "-t", "overlay", "-o", options + EXTRA_OPTIONS, "overlay", merged)
+        run_command("mount", "--mkdir", "-t", "overlay", "-o", f"{options},index=on", "overlay", merged)
 
     for name in ("lower", "upper", "work"):
         get_layer(name).mkdir()

@@ -5,4 +5,4 @@ Usage: SCRIPT LOGMERGE_BINARY [--control]
 
 from fixture.isolation import run_variant
 
-run_variant("names/overlay-copied-file-estale-after-remount", "--link", "--options=index=on")
+run_variant("names/overlay-copied-file-estale-after-remount", "--link")

@@ -1,6 +1,5 @@
 //! Replies with attributes, whose size, permissions and link count the kernel applies together or discards together.
 
-mod caller_refresh;
 mod changes;
 mod directory_times;
 mod evicted_owners;
@@ -69,12 +68,10 @@ impl KernelAttributes {
 
     /// Called before each GETXATTR reply with an ACL, or with its absence. The kernel would cache that without a time limit (I10).
     pub async fn prepare_acl_reply(&self, caller: &FileSystem, inode: InodeNumber) {
-        if self.own_mount.is_own_thread(caller.caller().id) {
-            self.invalidate_attributes(inode);
-        } else {
+        if !self.own_mount.is_own_thread(caller.caller().id) {
             Box::pin(self.wait_for_own_threads(inode)).await;
-            Box::pin(self.invalidate_after_caller_refresh(caller, inode)).await;
         }
+        self.invalidate_attributes(inode);
     }
 
     /// Runs a GETATTR.

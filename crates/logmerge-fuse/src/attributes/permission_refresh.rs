@@ -3,8 +3,8 @@
 //! The kernel discards the attributes of a reply if a write or an invalidation of that inode overlapped the request,
 //! and then checks permissions against its old copy. So a LOOKUP or GETATTR that finds changed permissions first waits
 //! for a **refresh**: a thread of this process repeats `statx` until the kernel's copy is current, while writes to the
-//! inode wait. The kernel then discards every older reply. If that fails, callers refresh it (`caller_refresh`), and this process
-//! repeats the check in the requests that follow it.
+//! inode wait. The kernel then discards every older reply. If that fails, this process repeats
+//! the check in the requests that follow it.
 //!
 //! See `journal/permission-refresh.md`.
 
@@ -18,9 +18,7 @@ use logmerge_fs::{Attributes, FileSystem, InodeNumber, Owner, Result};
 use rustix::fs::{AtFlags, StatxFlags};
 
 use super::KernelAttributes;
-use super::caller_refresh::CallerRefresh;
 use super::evicted_owners::EvictedOwners;
-use crate::directories::move_retries::wait_until;
 use crate::files::Assignment;
 use crate::own_mount::read_status;
 use crate::sharded::{RecentMap, Sharded};
@@ -32,9 +30,6 @@ const MAX_WRITE_DELAY: Duration = Duration::from_millis(10);
 
 /// One stall of this process can use up an attempt's time.
 const REFRESH_ATTEMPT_COUNT: usize = 2;
-
-/// An invalidation waits for a caller's refresh for `lease / CALLER_WAIT_DIVISOR` at most.
-const CALLER_WAIT_DIVISOR: u32 = 20;
 
 /// The mode bits, uid and gid.
 type Permissions = [u32; 3];
@@ -52,8 +47,6 @@ struct TrackedInode {
     refresh: Option<Refresh>,
     /// The last refresh has left the kernel's permissions unknown.
     has_failed_refresh: bool,
-    /// Set from a change of the permissions until a refresh succeeds.
-    caller_refresh: Option<Arc<CallerRefresh>>,
     /// Set while the caller of a `chmod` or `chown` on this node may have yet to apply its reply.
     local_refresh: Option<Refresh>,
     /// A lower bound of the kernel's link count (see `link_counts`).
@@ -71,8 +64,6 @@ pub struct KernelPermissions {
     evicted_owners: EvictedOwners,
     inodes: Sharded<RecentMap<InodeNumber, TrackedInode, SHARD_INODE_COUNT>>,
     started_refresh_count: AtomicU64,
-    /// Locked from the check of a `CallerRefresh` until the end of the invalidation that it permits.
-    invalidation_locks: Sharded<()>,
 }
 
 impl KernelPermissions {
@@ -91,7 +82,6 @@ impl KernelPermissions {
             permissions: attributes.and_then(get_permissions),
             refresh: None,
             has_failed_refresh: false,
-            caller_refresh: None,
             local_refresh: None,
             min_link_count: attributes.map_or(0, |attributes| attributes.link_count),
         }))
@@ -103,9 +93,7 @@ impl KernelPermissions {
         self.update_inode(attributes.inode, Some(attributes), |tracked| {
             tracked.min_link_count = tracked.min_link_count.min(attributes.link_count);
             if tracked.permissions != permissions {
-                let (refresh, caller_refresh) = (Some(Refresh::default()), Some(Arc::default()));
-                (tracked.permissions, tracked.refresh, tracked.caller_refresh) =
-                    (permissions, refresh, caller_refresh);
+                (tracked.permissions, tracked.refresh) = (permissions, Some(Refresh::default()));
             }
             tracked.refresh.clone()
         })
@@ -118,14 +106,9 @@ impl KernelPermissions {
             if tracked.refresh.as_ref().is_some_and(|pending| Arc::ptr_eq(pending, refresh)) {
                 tracked.refresh = has_timed_out.then(Refresh::default);
                 tracked.has_failed_refresh = false;
-                tracked.caller_refresh.take_if(|_| result.is_ok());
             }
             tracked.has_failed_refresh |= result.is_err();
         });
-    }
-
-    fn get_caller_refresh(&self, inode: InodeNumber) -> Option<Arc<CallerRefresh>> {
-        self.inodes.lock_shard(inode).get(&inode)?.caller_refresh.clone()
     }
 
     fn get_local_refresh(&self, inode: InodeNumber) -> Option<Refresh> {
@@ -186,16 +169,9 @@ impl KernelAttributes {
         has_attribute_reply: bool,
     ) {
         let (inode, refresh) = (attributes.inode, self.permissions.record_reply(attributes));
-        let caller_refresh = self.permissions.get_caller_refresh(inode);
         let local_refresh = self.permissions.get_local_refresh(inode).filter(|_| has_attribute_reply);
-        if refresh.is_none() && caller_refresh.is_none() && local_refresh.is_none()
-            || self.own_mount.is_own_thread(thread_id)
-        {
+        if refresh.is_none() && local_refresh.is_none() || self.own_mount.is_own_thread(thread_id) {
             return;
-        }
-        if let Some(caller_refresh) = caller_refresh.filter(|_| has_attribute_reply) {
-            let _guard = self.permissions.invalidation_locks.lock_shard(inode);
-            caller_refresh.record_reply(thread_id);
         }
         if let Some(refresh) = refresh {
             Box::pin(self.run_refresh(thread_id, inode, refresh)).await;
@@ -203,23 +179,6 @@ impl KernelAttributes {
         if let Some(refresh) = local_refresh {
             Box::pin(self.run_local_refresh(thread_id, inode, refresh)).await;
         }
-    }
-
-    pub(super) async fn invalidate_after_caller_refresh(&self, caller: &FileSystem, inode: InodeNumber) {
-        let (timeout, start_time) =
-            (caller.environment().settings.lease / CALLER_WAIT_DIVISOR, Instant::now());
-        let try_invalidate = || {
-            let _guard = self.permissions.invalidation_locks.lock_shard(inode);
-            if let Some(refresh) = self.permissions.get_caller_refresh(inode) {
-                if !refresh.may_invalidate(caller.caller().id, timeout) && start_time.elapsed() < timeout {
-                    return false;
-                }
-                refresh.record_invalidation();
-            }
-            self.invalidate_attributes(inode);
-            true
-        };
-        wait_until(try_invalidate).await
     }
 
     /// The owner in the last reply for `inode`, which is open or in use.

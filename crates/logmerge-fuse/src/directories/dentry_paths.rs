@@ -28,6 +28,14 @@ pub fn unshare_working_directory() -> Result<(), Errno> {
     unsafe { rustix::thread::unshare_unsafe(UnshareFlags::FS) }
 }
 
+/// Changes the calling thread's working directory to the root, through the first directory of `paths`. That works even if the root is
+/// covered, or lies outside a bind mount.
+pub fn enter_root(paths: impl IntoIterator<Item = impl AsRef<Path>>) -> Result<(), Errno> {
+    unshare_working_directory()?;
+    paths.into_iter().find_map(|path| chdir(path.as_ref()).ok()).ok_or(Errno::ACCESS)?;
+    fchdir(open_root_by_handle()?)
+}
+
 /// Opens the root of the working directory's mount.
 fn open_root_by_handle() -> Result<OwnedFd, Errno> {
     let flags = libc::O_PATH | libc::O_CLOEXEC;
@@ -55,9 +63,7 @@ impl RootPath {
         let mut path = match self {
             Self::Direct(path) => path.clone(),
             Self::Covered(paths) => {
-                unshare_working_directory()?;
-                paths.iter().find_map(|path| chdir(path).ok()).ok_or(Errno::ACCESS)?;
-                fchdir(open_root_by_handle()?)?;
+                enter_root(paths)?;
                 PathBuf::new()
             }
         };

@@ -30,8 +30,8 @@ struct RequestedMove {
 #[derive(Default)]
 pub struct RequestedMoves(Mutex<HashMap<InodeNumber, RequestedMove>>);
 
-/// Whether the thread, which is waiting for a GETATTR reply, may be in a path walk. Only root can rule that out. Any other caller
-/// may hold a kernel lock that the move needs, and then delays it until the timeout.
+/// Whether the thread, which is waiting for a GETATTR reply, may be in a path walk. Any other caller may
+/// hold a kernel lock that the move needs, and then delays it until the timeout.
 async fn may_be_walking_path(thread_id: u32) -> bool {
     let stack = KernelFunctions::wait_for_request_stack(thread_id).await;
     stack.is_none_or(|stack| stack.contains_any(&[" link_path_walk"]))

@@ -5,7 +5,7 @@
 //!
 //! - A file gets a temporary second dentry in the **alias directory**, which exists only in the kernel's cache.
 //! - A directory has one dentry, and a second name would move it. It is opened by the path that the kernel has cached.
-//! - The walk starts at the first path of [`crate::own_mount::mount_paths`] from which it succeeds.
+//! - The walk starts at the first path of [`crate::own_mount::mount_paths`] from which it succeeds, or else at the root's file handle.
 //!
 //! See `journal/permission-refresh.md`.
 
@@ -27,6 +27,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use tokio::runtime::Handle;
 
+use crate::directories::dentry_paths::enter_root;
 use crate::linux::blocking::spawn_unqueued;
 use crate::linux::convert::{GENERATION, from_node_id, to_fuse_attributes};
 use crate::sharded::Sharded;
@@ -194,6 +195,13 @@ impl OwnMount {
         parent == self.root && name == ALIAS_DIRECTORY_NAME.as_str() && self.is_own_thread(thread_id)
     }
 
+    /// [`Self::list_start_paths`], and then the root, which becomes the calling thread's working directory.
+    fn list_walk_starts(&self, caller_id: u32) -> impl Iterator<Item = (PathBuf, InodeNumber)> {
+        let enter = move || enter_root(self.list_start_paths(caller_id).map(|(path, _)| path)).ok();
+        (self.list_start_paths(caller_id))
+            .chain(std::iter::once_with(enter).flatten().map(|()| (PathBuf::from("."), self.root)))
+    }
+
     /// Extends one of [`Self::list_start_paths`] by the cached names that lead to `target`.
     fn extend_path(&self, (path, start): &(PathBuf, InodeNumber), target: InodeNumber) -> Option<PathBuf> {
         Some(path.iter().chain(&(self.get_cached_path)(*start, target)?).collect())
@@ -232,7 +240,7 @@ impl OwnMount {
     pub fn cache_alias_directory(self: &Arc<Self>) {
         let guard = self.alias_walk_lock.clone().try_read_owned().ok();
         let walk = self.clone().run_own_thread(|state, _| {
-            Ok(state.list_start_paths(0).any(|start| state.open_alias_directory(&start).is_some()))
+            Ok(state.list_walk_starts(0).any(|start| state.open_alias_directory(&start).is_some()))
         });
         self.runtime.spawn(async move { drop((walk.await, guard)) });
     }
@@ -318,7 +326,7 @@ impl OwnMount {
             let directory = alias_directory.insert(self.open_alias_directory(&start)?);
             self.open_expected_inode(directory, alias_name, OFlags::NOFOLLOW, inode)
         };
-        let descriptor = (self.list_start_paths(caller_id)).find_map(|start| {
+        let descriptor = (self.list_walk_starts(caller_id)).find_map(|start| {
             self.extend_path(&start, inode).and_then(open_path).or_else(|| open_alias(start))
         });
         descriptor

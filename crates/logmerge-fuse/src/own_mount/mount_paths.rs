@@ -85,14 +85,14 @@ fn read_namespace_tables() -> Vec<Vec<MountEntry>> {
         Vec::from_iter(process_paths.iter().skip(1).filter_map(|path| path.file_name().map(PathBuf::from)));
     let read_tables = move || {
         let proc_directory = File::open("/proc").ok()?;
-        Some(Vec::from_iter(other_names.iter().map(|name| read_complete_table(&proc_directory, name).ok())))
+        Some(Vec::from_iter(
+            other_names.iter().filter_map(|name| read_complete_table(&proc_directory, name).ok()),
+        ))
     };
     let other_tables =
         (process_paths.len() > 1).then(|| call_without_descriptors(read_tables)).flatten().flatten();
-    let mut tables = std::iter::once(None).chain(other_tables.into_iter().flatten());
-    process_paths
-        .iter()
-        .map(|path| tables.next().flatten().unwrap_or_else(|| read_mount_table(path)))
+    std::iter::once(read_mount_table(Path::new("/proc/self")))
+        .chain(other_tables.into_iter().flatten())
         .collect()
 }
 

@@ -1,6 +1,6 @@
 //! Evicts the pages of open files after `umount -f` has aborted the connection, when the kernel accepts no notification or `open`.
 //!
-//! This uses the descriptors and mappings of the processes that this one may trace. See `journal/bugs/history-forced-umount-keeps-old-data.md`.
+//! This uses the descriptors and mappings of all processes. See `journal/bugs/history-forced-umount-keeps-old-data.md`.
 
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::os::unix::fs::FileExt;

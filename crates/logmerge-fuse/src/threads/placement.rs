@@ -99,19 +99,12 @@ pub struct ThreadPlacement {
 }
 
 impl ThreadPlacement {
-    /// Returns `None` if the process has one core, was given another scheduling policy, or may not leave
-    /// `SCHED_IDLE`, which takes `CAP_SYS_NICE`.
+    /// Returns `None` if the process has one core, or was given another scheduling policy.
     pub fn start(environment: &Environment) -> io::Result<Option<Arc<Self>>> {
         let allowed_cores = sched_getaffinity(None)?;
-        let probe = || {
-            [libc::SCHED_IDLE, libc::SCHED_OTHER].iter().all(|policy| set_policy(gettid(), *policy).is_ok())
-        };
         // SAFETY: the call takes no pointer.
         let has_default_policy = unsafe { libc::sched_getscheduler(0) } == libc::SCHED_OTHER;
-        if allowed_cores.count() == 1
-            || !has_default_policy
-            || !thread::Builder::new().spawn(probe)?.join().unwrap_or(false)
-        {
+        if allowed_cores.count() == 1 || !has_default_policy {
             return Ok(None);
         }
         let placement = Arc::new(Self {

@@ -27,8 +27,7 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Call it only while the file system is mounted, since the kernel reuses device numbers.
 pub fn open_abort_file((major, minor): (u32, u32)) -> io::Result<File> {
-    let connections = create_detached_mount("fusectl")
-        .or_else(|_| File::open("/sys/fs/fuse/connections").map(Into::into))?;
+    let connections = create_detached_mount("fusectl")?;
     let path = format!("{}/abort", major << 20 | minor);
     Ok(rustix::fs::openat(connections, path, OFlags::WRONLY | OFlags::CLOEXEC, Mode::empty())?.into())
 }

@@ -59,7 +59,7 @@ pub struct Watchdog {
     free_slots: Mutex<Vec<usize>>,
     device: OnceLock<File>,
     /// Identifies the connection, whose number the kernel reuses after the unmount.
-    abort_file: OnceLock<Option<File>>,
+    abort_file: OnceLock<File>,
     start_event: OnceLock<()>,
     is_expired: watch::Sender<bool>,
     /// Cancelled if the watchdog cannot be restarted.
@@ -144,10 +144,9 @@ impl Watchdog {
             identify_file(rustix::fs::CWD, mount_point).ok_or(io::ErrorKind::NotConnected)?;
         self.memory.device[0].store(major, SeqCst);
         self.memory.device[1].store(minor, SeqCst);
-        if let Err(error) = abort::start_abort_process(&self.memory, self.memory_file.try_clone()?) {
-            tracing::info!(%error, "no process aborts the connection if the mount and its watchdog are killed");
-        }
-        self.abort_file.get_or_init(|| abort::open_abort_file(self.memory.get_device()).ok());
+        abort::start_abort_process(&self.memory, self.memory_file.try_clone()?)?;
+        let abort_file = abort::open_abort_file(self.memory.get_device())?;
+        self.abort_file.get_or_init(|| abort_file);
         let device = clone_device(session_device)?;
         let mut command = build_own_command();
         command.arg0("logmerge").arg(WATCHDOG_ARGUMENT);
@@ -192,7 +191,7 @@ impl Watchdog {
 
     /// Whether the connection has ended although the file system still exists, as after `umount -f` with open files.
     pub fn is_connection_aborted(&self) -> bool {
-        let Some(Some(first_file)) = self.abort_file.get() else { return false };
+        let Some(first_file) = self.abort_file.get() else { return false };
         let get_inode = |file: &File| file.metadata().ok().map(|metadata| metadata.ino());
         !is_connected(self.device().as_fd())
             && abort::open_abort_file(self.memory.get_device())
