@@ -5,6 +5,7 @@
 
 mod address;
 mod config;
+mod delayed_network;
 mod disk;
 mod environment;
 mod executor;

@@ -94,6 +94,14 @@ pub struct Settings {
     /// Least time between two Raft entries from `direct_session_limit` clients on.
     #[serde(with = "humantime_serde")]
     pub raft_entry_interval: Duration,
+
+    /// Added to each connection's round trip. Zero by default, since it only costs time: set it to measure on one host
+    /// the latency of separate machines (journal/emulated-delays.md).
+    #[serde(with = "humantime_serde")]
+    pub emulated_round_trip: Duration,
+    /// Added to each `fdatasync` of a server or store, for the same purpose.
+    #[serde(with = "humantime_serde")]
+    pub emulated_sync_delay: Duration,
 }
 
 impl Default for Settings {
@@ -141,6 +149,9 @@ impl Default for Settings {
             tunnel_limit: 8192,
             relay_packet_interval: Duration::from_millis(1),
             raft_entry_interval: Duration::from_millis(2),
+
+            emulated_round_trip: Duration::ZERO,
+            emulated_sync_delay: Duration::ZERO,
         }
     }
 }
@@ -189,6 +200,8 @@ impl Settings {
             tunnel_limit: 0..=1_000_000,
             relay_packet_interval: millis(0)..=millis(20),
             raft_entry_interval: millis(0)..=millis(20),
+            emulated_round_trip: millis(0)..=millis(100),
+            emulated_sync_delay: millis(0)..=millis(100),
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ use rustix::time::{ClockId, clock_gettime};
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::delayed_network::DelayedNetwork;
 use crate::{ByteStream, Clock, Environment, Executor, Network, Random, Settings, StreamListener};
 
 /// Every client reconnects at once after a failover. The kernel lowers this to `net.core.somaxconn`.
@@ -20,10 +21,14 @@ const DESCRIPTOR_RESERVE_DIVISOR: usize = 8;
 
 impl Environment {
     pub fn for_system(settings: Settings) -> Self {
+        let mut network: Arc<dyn Network> = Arc::new(SystemNetwork { lease: settings.lease });
+        if !settings.emulated_round_trip.is_zero() {
+            network = Arc::new(DelayedNetwork { network, round_trip: settings.emulated_round_trip });
+        }
         Self {
             clock: Arc::new(SystemClock),
             executor: Executor::System,
-            network: Arc::new(SystemNetwork { lease: settings.lease }),
+            network,
             random: Arc::new(SystemRandom),
             metrics: Arc::default(),
             settings: Arc::new(settings),

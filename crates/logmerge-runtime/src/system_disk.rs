@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustix::fs::{Advice, AtFlags, StatxFlags, fadvise, statx};
 
@@ -15,6 +16,7 @@ use crate::{Disk, DiskFile};
 pub struct SystemDisk {
     path: PathBuf,
     directory: File,
+    sync_delay: Duration,
 }
 
 impl SystemDisk {
@@ -42,7 +44,7 @@ impl SystemDisk {
             Ok(()) => {
                 // The previous process may have ended between a change of the directory and its sync.
                 directory.sync_all().map_err(|error| add_path("sync", path, error))?;
-                return Ok(Self { path: path.to_owned(), directory });
+                return Ok(Self { path: path.to_owned(), directory, sync_delay: Duration::ZERO });
             }
             Err(TryLockError::WouldBlock) => {
                 io::Error::new(io::ErrorKind::ResourceBusy, "another process is using it")
@@ -52,9 +54,14 @@ impl SystemDisk {
         Err(add_path("lock", path, error))
     }
 
+    /// Makes each [`DiskFile::sync_data`] take `sync_delay` longer, to emulate a slower disk.
+    pub fn with_sync_delay(self, sync_delay: Duration) -> Self {
+        Self { sync_delay, ..self }
+    }
+
     fn open_cached_file(&self, name: &str) -> io::Result<SystemFile> {
         let file = OpenOptions::new().read(true).write(true).open(self.path.join(name))?;
-        Ok(SystemFile { file, direct_reader: None })
+        Ok(SystemFile { file, direct_reader: None, sync_delay: self.sync_delay })
     }
 }
 
@@ -83,7 +90,7 @@ impl Disk for SystemDisk {
             .mode(0o600)
             .open(self.path.join(name))?;
         self.directory.sync_all()?;
-        Ok(Arc::new(SystemFile { file, direct_reader: None }))
+        Ok(Arc::new(SystemFile { file, direct_reader: None, sync_delay: self.sync_delay }))
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -146,6 +153,7 @@ struct SystemFile {
     file: File,
     /// Opened with `O_DIRECT`, since the kernel does not drop a cached page that another process has mapped.
     direct_reader: Option<File>,
+    sync_delay: Duration,
 }
 
 impl SystemFile {
@@ -189,6 +197,7 @@ impl DiskFile for SystemFile {
     }
 
     fn sync_data(&self) -> io::Result<()> {
+        std::thread::sleep(self.sync_delay);
         // ext4 leaves the extent of a failed write marked as unwritten. A retry must look it up again, instead of
         // using the mapping that the cached page has.
         self.file.sync_data().inspect_err(|_| self.drop_cached_pages())?;

@@ -8,7 +8,7 @@ use anyhow::Context;
 use clap::Args;
 use logmerge_admin::AdminClient;
 use logmerge_rpc::{Credentials, Role, Transport};
-use logmerge_runtime::{ClusterConfig, ConfigError, Disk, Environment, StoreConfig, SystemDisk};
+use logmerge_runtime::{ClusterConfig, ConfigError, Disk, Environment, Settings, StoreConfig, SystemDisk};
 
 use crate::faults::hooks::FaultFile;
 use crate::metrics_endpoint::start_metrics_endpoint;
@@ -62,8 +62,8 @@ impl GlobalOptions {
         Ok(transport)
     }
 
-    pub fn open_disk(&self, data_directory: &Path) -> anyhow::Result<Arc<dyn Disk>> {
-        let disk = Arc::new(SystemDisk::open(data_directory)?);
+    pub fn open_disk(&self, data_directory: &Path, settings: &Settings) -> anyhow::Result<Arc<dyn Disk>> {
+        let disk = Arc::new(SystemDisk::open(data_directory)?.with_sync_delay(settings.emulated_sync_delay));
         Ok(match &self.fault_file {
             Some(path) => FaultFile::open(path)?.wrap_disk(disk),
             None => disk,

@@ -100,6 +100,18 @@ fn injected_errors_and_capacity_fail_the_chosen_operations() {
 }
 
 #[test]
+fn sync_delay_applies_to_created_and_opened_files() {
+    const SYNC_DELAY: std::time::Duration = std::time::Duration::from_millis(50);
+    let directory = tempfile::tempdir().unwrap();
+    let disk = SystemDisk::create(&directory).unwrap().with_sync_delay(SYNC_DELAY);
+    for file in [disk.create_file("data").unwrap(), disk.open_file("data").unwrap()] {
+        let start_time = std::time::Instant::now();
+        file.sync_data().unwrap();
+        assert!(start_time.elapsed() >= SYNC_DELAY);
+    }
+}
+
+#[test]
 fn sync_of_a_deleted_file_fails() {
     let directory = tempfile::tempdir().unwrap();
     let file = SystemDisk::create(&directory).unwrap().create_file("data").unwrap();

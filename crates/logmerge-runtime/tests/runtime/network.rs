@@ -39,6 +39,31 @@ async fn both_networks_deliver_bytes_in_order_before_the_end_of_stream() {
     }
 }
 
+#[tokio::test]
+async fn emulated_round_trip_delays_an_echo_and_keeps_its_bytes() {
+    const ROUND_TRIP: Duration = Duration::from_millis(40);
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string();
+    let settings = Settings { emulated_round_trip: ROUND_TRIP, ..Settings::default() };
+    let environments = [(); 2].map(|()| Environment::for_system(settings.clone()));
+    let [mut client, mut server] = connect_pair(&environments, &address).await;
+    let start_time = std::time::Instant::now();
+    client.write_u8(1).await.unwrap();
+    let byte = server.read_u8().await.unwrap();
+    server.write_u8(byte).await.unwrap();
+    assert_eq!(client.read_u8().await.unwrap(), 1);
+    assert!(start_time.elapsed() >= ROUND_TRIP);
+
+    // This exceeds the limit on bytes in flight.
+    let sent = Vec::from_iter((0..20 << 20).map(|index| (index % 251) as u8));
+    let mut received = Vec::new();
+    let send_and_close = async {
+        client.write_all(&sent).await.unwrap();
+        drop(client);
+    };
+    tokio::join!(send_and_close, server.read_to_end(&mut received)).1.unwrap();
+    assert!(received == sent);
+}
+
 #[tokio::test(start_paused = true)]
 async fn one_way_partition_delays_one_direction_until_it_heals() {
     let (network, [mut client, mut server]) = connect_simulated_pair().await;

@@ -21,8 +21,8 @@ pub struct Arguments {
 
 pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let transport = options.create_transport(Role::Server, &daemon).await?;
-    let server =
-        Server::start(transport.clone(), options.open_disk(&node.data_directory)?, node.index).await?;
+    let disk = options.open_disk(&node.data_directory, &transport.config().settings)?;
+    let server = Server::start(transport.clone(), disk, node.index).await?;
     if transport.config().settings.mount_worker {
         start_low_priority_worker(transport, format_node_name(format_args!("server-{}", node.index)))?;
     }

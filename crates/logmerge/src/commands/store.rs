@@ -25,8 +25,8 @@ pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions)
     let StoreConfig { address, capacity, .. } = node.get_store_config(transport.config())?.clone();
     let store_options =
         StoreOptions { store_id: StoreId(node.index), address, capacity_bytes: capacity.as_u64() };
-    let mut store =
-        StoreNode::start(transport, options.open_disk(&node.data_directory)?, store_options).await?;
+    let disk = options.open_disk(&node.data_directory, &transport.config().settings)?;
+    let mut store = StoreNode::start(transport, disk, store_options).await?;
     tracing::info!(store_id = node.index, "store started");
     tokio::select! {
         biased;
