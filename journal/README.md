@@ -41,6 +41,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [fuse-threads](fuse-threads.md) | One thread reads requests, and idle ones park | With parallel operations, 3x for 16 callers; no gain shown on 24 mounts | Yes |
 | [posix-across-mounts](posix-across-mounts.md) | No timeout for writeback; modifiable pages need the exclusive lock | A late writeback no longer overwrites a remote write | Yes |
 | [kernel-file-size](kernel-file-size.md) | Announce every new size to every reader | Exact sizes, but a reader slowed a writer up to 30x | No. Its facts about Linux hold |
+| [padding-readers](padding-readers.md) | Evict the last page instead of scanning the host for its readers | An append beside 10,000 threads takes 15 ms instead of 260 | Yes. Some cases still scan |
 | [kernel-file-cache](kernel-file-cache.md) | An unbounded size without the lock, and the page cache for readers | Writers wait for no idle reader | Yes |
 | [lease-expiry](lease-expiry.md) | The watchdog gets the last quarter of the lease | A stopped or cut-off mount serves no old page | Yes |
 | [kernel-link-count](kernel-link-count.md) | Discard the replies that overlap a removal | No false `ENOENT` from `link` | Yes |

@@ -187,6 +187,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [With only library clients, nothing merged](storage-library-clients-never-merge.md) | `storage/library-clients-never-merge` |
 | [A delayed `lseek(SEEK_END)` returned a size near 2^63](pages-delayed-lseek-returns-unbounded-size.md) | `pages/delayed-lseek-returns-unbounded-size` |
 | [The leader's memory grew under hand-offs](known-k31-leader-memory-grows.md) |  |
+| [One `O_DIRECT` read returned bytes of two versions](pages-direct-read-mixes-versions.md) |  |
 | [A read of the last page fails once after the mount was paused](pages-last-page-read-fails-after-pause.md) | `pages/last-page-read-fails-after-pause` |
 | [A mapping on a covered or detached mount raised `SIGBUS` after another node's write](pages-detached-mount-raises-sigbus.md) | `pages/detached-mount-raises-sigbus` |
 | [The last page of a mapping on a covered or detached mount raises `SIGBUS`](pages-last-page-raises-sigbus.md) | `pages/last-page-raises-sigbus` |
@@ -231,6 +232,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`getcwd` returned a temporary name while another node exchanged two mount points](names-exchanged-mount-point-has-temporary-name.md) | `names/exchanged-mount-point-has-temporary-name` |
 | [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
 | [A rename that failed with `ENOENT` broke `getcwd` in its target](names-failed-rename-unhashes-directory.md) | `names/failed-rename-unhashes-directory` |
+| [Before Linux 6.14, a renamed directory kept its old name](names-renamed-directory-keeps-old-name.md) | `names/renamed-directory-keeps-old-name` |
 | [The first check through a descriptor uses an old mode, on an inode that its mount cannot refresh](names-fchdir-uses-old-mode.md) | `names/fchdir-uses-old-mode` |
 | [A user's mount resolves no uncached file handle once it has had an upper layer](names-file-handle-estale-after-overlay.md) | Removed with [its feature](../one-kind-of-mount.md) |
 | [`open_by_handle_at` gave `ESTALE` for a file that exists](names-file-handle-stale-after-rename.md) | `names/file-handle-stale-after-rename` |

@@ -14,6 +14,8 @@ makes no progress for 10 ms and may have a descriptor of the file joins the grac
 | Find the processes that have the file, and remember them | A descriptor can arrive at any time. Listing all descriptors took 70 ms on a host whose threads took 230 |
 | Evict the page with `POSIX_FADV_DONTNEED`, which fails while it has a reader | A direct write and a restoration drop the page first, whoever refers to it |
 
+A later change [evicts the page first](../padding-readers.md), and scans only if that proves nothing.
+
 The grace period still ends after an eighth of the lease, and the scan sees only the mount's PID namespace.
 
 **Cost.** A resize that follows a cached read or a page fault of the partial last page, while the file stays open, takes about 30 µs more for each thread of the host. Direct reads cause no scan.

@@ -1,7 +1,8 @@
-//! Keeps path walks from finding the old name of a directory with submounts after another node has renamed it.
+//! Keeps path walks from finding the old name of a directory after another node has renamed it.
 //!
-//! The LOOKUP of that name must confirm it (see `submounts`), and `mkdir` and an `O_PATH` open send no later request. But a walk
-//! first checks the parent's permissions, under no kernel lock. That GETATTR waits until the dentry has moved.
+//! The LOOKUP of that name must confirm it if the directory has submounts (see `submounts`), and `mkdir` and an `O_PATH` open send no
+//! later request. Before Linux 6.14, that LOOKUP even has the new name if the dentry moves while it is queued. But a walk first checks
+//! the parent's permissions, under no kernel lock. That GETATTR waits until the dentry has moved.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -91,9 +92,18 @@ impl KernelDirectories {
             return;
         }
         let moves = &self.requested_moves.0;
-        let has_moved = || moves.lock().get(&directory).is_none_or(|request| request.location != location);
-        let timeout = self.file_system.environment().settings.lease / 8;
-        if !has_moved() && self.has_submounts(directory).await {
+        // No notification follows a move that has failed because this node has renamed or removed the directory.
+        let has_left_otherwise = || {
+            self.locations.get_location(directory).as_ref() != Some(&location)
+                && !self.has_path_update()
+                && self.locations.list_splicing_threads(directory).is_empty()
+        };
+        let has_moved = || {
+            moves.lock().get(&directory).is_none_or(|request| request.location != location)
+                || has_left_otherwise()
+        };
+        if !has_moved() && self.is_linked(directory).await {
+            let timeout = self.file_system.environment().settings.lease / 8;
             let _ = tokio::time::timeout(timeout, wait_until(has_moved)).await;
         }
         moves.lock().retain(|other, request| *other != directory || request.location != location);

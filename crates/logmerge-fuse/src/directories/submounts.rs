@@ -15,7 +15,7 @@ use logmerge_runtime::HashSet;
 use super::KernelDirectories;
 use super::dentry_paths::RootPath;
 use super::moved_directories::{CachedDirectory, Dentry};
-use crate::linux::process::{KernelFunctions, wait_for_runnable_threads};
+use crate::linux::process::{KernelFunctions, RunnableThreads};
 
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -95,10 +95,10 @@ impl KernelDirectories {
 
     /// Returns when each of `thread_ids` has slept or used CPU time, or after an eighth of the lease.
     pub(super) async fn wait_for_threads(&self, thread_ids: Vec<u32>) {
-        let deadline = Instant::now() + self.file_system.environment().settings.lease / 8;
+        let timeout = self.file_system.environment().settings.lease / 8;
         tokio::task::yield_now().await;
         let _ =
-            tokio::task::spawn_blocking(move || wait_for_runnable_threads(thread_ids, Some(deadline))).await;
+            tokio::task::spawn_blocking(move || RunnableThreads::read(thread_ids).wait_for(timeout)).await;
     }
 
     /// Returns when this process has started the LOOKUP for each dentry that one of `thread_ids` has found so far.

@@ -82,6 +82,13 @@ pub fn send_slices(_: ReplyContext<'_>, reply: ReplyData, slices: Vec<Bytes>) {
     reply.data_vectored(&slices.iter().map(|slice| IoSlice::new(slice)).collect::<Vec<_>>());
 }
 
+pub fn send_direct_read(context: ReplyContext<'_>, reply: ReplyData, slices: Option<Vec<Bytes>>) {
+    match slices {
+        Some(slices) => send_slices(context, reply, slices),
+        None => send_duplicate(context, reply, ()),
+    }
+}
+
 /// There is no inode table, so the free inodes are the empty files that fit in the available space.
 pub fn send_usage(_: ReplyContext<'_>, reply: ReplyStatfs, Usage { space, inode_count }: Usage) {
     let free_bytes = space.capacity_bytes.saturating_sub(space.used_bytes);

@@ -365,13 +365,13 @@ impl Filesystem for Adapter {
     ) {
         // Only a direct read names a lock owner.
         if lock_owner.is_some() {
-            return self.respond(Ordinary, request, reply, send_slices, |context| async move {
+            return self.respond(Ordinary, request, reply, send_direct_read, |context| async move {
                 let bytes = offset..offset + u64::from(length);
                 context.write_back_files(context.files.find_unflushed_file(handle, bytes)?).await;
-                let slices =
-                    context.files.read_file(&context.caller, handle, offset, length as usize).await?;
-                context.files.copy_to_mapped_buffer(&context.caller, handle, offset, &slices).await?;
-                Ok(slices)
+                context
+                    .files
+                    .read_file(&context.caller, context.request_id, handle, offset, length as usize)
+                    .await
             });
         }
         self.respond(Background, request, reply, send_duplicate, |context| async move {

@@ -159,14 +159,16 @@ impl CachedFile {
             None => Box::pin(self.start_after_restoration(&kind)).await,
         };
         self.update_state(|state| state.assignment_count += u32::from(kind.is_assignment()));
-        Ok(FileChange {
+        let change = FileChange {
             request,
             kind,
             thread_id,
             release_count,
             release_timeout_count,
             is_inconsistent: is_buffered,
-        })
+        };
+        self.wait_for_short_reads().await;
+        Ok(change)
     }
 
     async fn start_after_restoration(&self, kind: &ChangeKind) -> u64 {

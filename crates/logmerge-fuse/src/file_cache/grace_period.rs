@@ -8,124 +8,105 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use smallvec::SmallVec;
-use tokio::time::{sleep, timeout, timeout_at};
+use tokio::task::{spawn_blocking, yield_now};
+use tokio::time::{sleep, timeout};
 
-use super::kernel::{KernelAccess, run_blocking};
-use crate::linux::blocking::spawn_unqueued;
+use super::kernel::KernelAccess;
 use crate::linux::priority_inheritance::boost_thread;
-use crate::linux::process::{
-    ThreadStatus, list_all_threads, list_descendant_threads, wait_for_runnable_threads,
-};
+use crate::linux::process::{RunnableThreads, list_descendant_threads};
 
-/// The oldest is forgotten first (I12).
-const MAX_CALLER_COUNT: usize = 64;
+/// Further callers are forgotten after the caller timeout (I12).
+const RETAINED_CALLER_COUNT: usize = 64;
 /// A thread that has a core shows its progress within this time.
 pub const PROGRESS_TIMEOUT: Duration = Duration::from_millis(10);
 /// The callers are boosted after this fraction of a grace period's timeout.
 const BOOST_DELAYS_PER_TIMEOUT: u32 = 4;
 const BOOST_DURATION: Duration = Duration::from_millis(3);
 
-struct Opener {
+struct Caller {
     thread_id: u32,
-    /// Set by the first grace period.
-    process_id: Option<u32>,
+    request_time: Instant,
 }
 
-/// The threads that have opened the current handles of a file, or have requested its last page or its size.
+/// The threads that have requested the last page or the size of a file, latest first.
 #[derive(Default)]
-pub struct FileUsers {
-    openers: Mutex<SmallVec<[Opener; 1]>>,
-    caller_ids: Mutex<SmallVec<[u32; 4]>>,
-}
+pub struct FileCallers(Mutex<SmallVec<[Caller; 2]>>);
 
-impl FileUsers {
-    pub fn add_opener(&self, thread_id: u32) {
-        self.openers.lock().push(Opener { thread_id, process_id: None });
+impl FileCallers {
+    pub fn add_thread(&self, thread_id: u32, caller_timeout: Duration) {
+        let (mut callers, now) = (self.0.lock(), Instant::now());
+        callers.retain(|caller| caller.thread_id != thread_id);
+        callers.insert(0, Caller { thread_id, request_time: now });
+        let recent_count = callers.partition_point(|caller| now < caller.request_time + caller_timeout);
+        callers.truncate(recent_count.max(RETAINED_CALLER_COUNT));
     }
 
-    pub fn remove_opener(&self, thread_id: u32) {
-        let mut openers = self.openers.lock();
-        let index = openers.iter().rposition(|opener| opener.thread_id == thread_id);
-        openers.swap_remove(index.expect("each handle has an opener"));
-    }
-
-    pub fn add_caller(&self, thread_id: u32) {
-        let mut caller_ids = self.caller_ids.lock();
-        caller_ids.retain(|caller_id| *caller_id != thread_id);
-        caller_ids.insert(0, thread_id);
-        caller_ids.truncate(MAX_CALLER_COUNT);
+    fn list_threads(&self) -> Vec<u32> {
+        self.0.lock().iter().map(|caller| caller.thread_id).collect()
     }
 
     /// Has no deadline: a thread that has requested the size reads the kernel's, however late it runs.
-    pub async fn wait_for_callers(&self, kernel: &KernelAccess) {
-        let caller_ids = self.caller_ids.lock().to_vec();
-        let mut wait =
-            std::pin::pin!(run_blocking(move || drop(wait_for_runnable_threads(caller_ids, None))));
-        while timeout(kernel.get_caller_timeout(), &mut wait).await.is_err() {
-            kernel.file_system.report_invalidation_progress();
+    pub async fn wait_for_threads(&self, kernel: &KernelAccess) {
+        let report_progress = async {
+            loop {
+                sleep(kernel.get_caller_timeout()).await;
+                kernel.file_system.report_invalidation_progress();
+            }
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_threads(self.list_threads()) => {}
+            () = self.boost_threads(kernel) => {}
+            () = report_progress => {}
         }
     }
 
-    /// Gives CPU time to the callers that delay a grace period, if this process may. Never returns.
-    pub async fn boost_callers(&self, kernel: &KernelAccess) {
+    /// Gives CPU time to the callers that delay a grace period. Never returns.
+    async fn boost_threads(&self, kernel: &KernelAccess) {
         sleep(kernel.get_caller_timeout() / BOOST_DELAYS_PER_TIMEOUT).await;
         loop {
-            let caller_ids = self.caller_ids.lock().to_vec();
-            let boost_delayed_threads = move || {
-                for thread_id in
-                    wait_for_runnable_threads(caller_ids, Some(Instant::now() + PROGRESS_TIMEOUT))
+            let thread_ids = self.list_threads();
+            let find_delayed_threads = || RunnableThreads::read(thread_ids).wait_for(PROGRESS_TIMEOUT);
+            for thread_id in spawn_blocking(find_delayed_threads).await.unwrap_or_default().list_ids() {
+                if let Ok(Err(error)) = spawn_blocking(move || boost_thread(thread_id, BOOST_DURATION)).await
                 {
-                    if let Err(error) = boost_thread(thread_id, BOOST_DURATION) {
-                        tracing::debug!(thread_id, %error, "priority boost failed");
-                    }
+                    tracing::debug!(thread_id, %error, "priority boost failed");
                 }
-            };
-            let _ = spawn_unqueued(boost_delayed_threads).await;
+            }
             sleep(PROGRESS_TIMEOUT).await;
         }
     }
-
-    /// Returns `None` if an opener has exited, so that any process may have inherited its descriptor.
-    fn list_processes(&self) -> Option<Vec<u32>> {
-        let get_process_id = |thread_id| ThreadStatus::read(thread_id).get_process_id();
-        let resolve_opener = |opener: &mut Opener| {
-            opener.process_id = get_process_id(opener.process_id.unwrap_or(opener.thread_id));
-            opener.process_id
-        };
-        let mut process_ids: Vec<u32> =
-            self.openers.lock().iter_mut().map(resolve_opener).collect::<Option<_>>()?;
-        let caller_ids = self.caller_ids.lock().clone();
-        process_ids.extend(caller_ids.into_iter().filter_map(get_process_id));
-        Some(process_ids)
-    }
-
-    /// The threads that may have a descriptor of the file.
-    pub fn list_threads(&self) -> Vec<u32> {
-        self.list_processes().map_or_else(list_all_threads, list_descendant_threads)
-    }
 }
 
-/// Returns `false` after the timeout.
-pub async fn wait_for_threads(
-    kernel: &KernelAccess,
-    list_threads: impl FnOnce() -> Vec<u32> + Send + 'static,
-) -> bool {
-    let deadline = Instant::now() + kernel.get_caller_timeout();
-    let wait = run_blocking(move || drop(wait_for_runnable_threads(list_threads(), Some(deadline))));
-    timeout_at(deadline.into(), wait).await.is_ok() && Instant::now() < deadline
+/// Returns when each of `thread_ids` has passed. Dropping the future frees its pool thread within [`PROGRESS_TIMEOUT`].
+pub async fn wait_for_threads(thread_ids: Vec<u32>) {
+    if thread_ids.is_empty() {
+        return;
+    }
+    // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+    yield_now().await;
+    let mut probe = spawn_blocking(|| RunnableThreads::read(thread_ids).wait_for(PROGRESS_TIMEOUT));
+    while let Some(threads) = probe.await.ok().filter(|threads| !threads.is_empty()) {
+        probe = spawn_blocking(|| threads.wait_for(PROGRESS_TIMEOUT));
+    }
 }
 
 pub async fn wait_for_own_threads(kernel: &KernelAccess) {
-    wait_for_threads(kernel, || list_descendant_threads(vec![std::process::id()])).await;
+    yield_now().await;
+    let thread_ids = spawn_blocking(|| list_descendant_threads(vec![std::process::id()])).await;
+    let _ = timeout(kernel.get_caller_timeout(), wait_for_threads(thread_ids.unwrap_or_default())).await;
 }
 
-/// Concurrent calls share one grace period.
-pub async fn wait_for_all_threads(kernel: &KernelAccess) {
-    let call_time = Some(Instant::now());
-    let mut last_start_time = kernel.host_grace_period_time.lock().await;
-    if *last_start_time <= call_time {
-        let start_time = Some(Instant::now());
-        wait_for_threads(kernel, list_all_threads).await;
-        *last_start_time = start_time;
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn caller_is_forgotten_only_after_its_timeout_and_enough_later_callers() {
+        for (caller_timeout, expected_count) in [(Duration::ZERO, 64), (Duration::from_secs(3600), 100)] {
+            let callers = FileCallers::default();
+            (1..=100).chain([100]).for_each(|thread_id| callers.add_thread(thread_id, caller_timeout));
+            assert_eq!(callers.list_threads(), Vec::from_iter((1..=100).rev().take(expected_count)));
+        }
     }
 }

@@ -31,7 +31,6 @@ pub struct CacheHandle {
 impl Drop for CacheHandle {
     fn drop(&mut self) {
         self.file.update_state(|state| state.remove_handle(self.kind));
-        self.file.users.remove_opener(self.opener_id);
     }
 }
 
@@ -68,7 +67,6 @@ impl CacheHandle {
             let _request = Box::pin(file.admit_request(&Access::Lock(LockMode::Exclusive))).await?;
             file.lock_state().add_handle(kind);
         }
-        file.users.add_opener(opener_id);
         Ok(Self { file, kind, opener_id, watch })
     }
 
@@ -101,11 +99,16 @@ impl CacheHandle {
             if let Some(size_bytes) = state.size.get_known_bytes().filter(is_padded)
                 && state.pages.has_pages() != had_pages
             {
-                file.record_padding(size_bytes);
+                file.record_padding(size_bytes, size_bytes.next_multiple_of(get_page_bytes()));
             }
         }
         // A write-only handle reaches no page.
         Ok(state.pages.is_tracked() || !self.kind.is_readable)
+    }
+
+    /// Called if the handle bypasses the page cache.
+    pub fn record_direct_io(&self) {
+        self.file.lock_state().has_had_direct_handle = true;
     }
 
     /// Whether this node has the file open for writing.
@@ -134,8 +137,9 @@ impl CacheHandle {
 
     /// Called for a GETATTR whose sender then uses the kernel's size instead of the reply's. Keep the result until the reply.
     pub async fn prepare_size_read(&self, thread_id: u32) -> Result<RequestGuard> {
-        self.file.users.add_caller(thread_id);
-        self.file.admit_with_true_size(thread_id, None).await
+        let request = self.file.admit_with_true_size(thread_id, None).await?;
+        self.file.add_caller(thread_id);
+        Ok(request)
     }
 
     /// Runs a direct `read` of `bytes`. If that may have seen a part of a `writev`, repeats it after the end of that call.
@@ -292,9 +296,11 @@ impl CacheHandle {
     /// Called if the file ends at or before `end_offset`, within the pages of `read`. The kernel pads them with zeros. Returns
     /// `false` if it may take those for data, because its size may be larger. The read must then be repeated.
     pub async fn accepts_padding(&self, read: &PageRead, end_offset: u64) -> bool {
-        let file = &self.file;
-        file.users.add_caller(read.thread_id);
-        file.record_padding(end_offset);
+        let (file, Access::Read { range, .. }) = (&self.file, &read.access) else {
+            unreachable!("access={:?}", read.access)
+        };
+        file.add_caller(read.thread_id);
+        file.record_padding(end_offset, range.end);
         let is_accepted = |state: &FileState| state.size.get_max_bytes() <= end_offset;
         if is_accepted(&file.lock_state()) {
             return true;

@@ -82,22 +82,19 @@ impl CachedFile {
         run_until_blocked(move || drop_pages(kernel.device(), inode, start, end - start)).await;
     }
 
+    /// Makes the next grace periods wait for `thread_id`, which will read the kernel's size after its reply.
+    pub(super) fn add_caller(&self, thread_id: u32) {
+        self.callers.add_thread(thread_id, self.kernel().get_caller_timeout());
+    }
+
     /// A grace period for the threads that use the file through a descriptor.
     pub(super) async fn wait_for_users(&self) {
-        let list_and_wait = async {
-            let (file, reader_ids) = (self.clone(), self.list_padding_readers().await);
-            wait_for_threads(self.kernel(), move || [reader_ids, file.users.list_threads()].concat()).await
-        };
-        let grace_period = async {
-            if timeout(self.kernel().get_caller_timeout(), list_and_wait).await != Ok(true) {
-                self.users.wait_for_callers(self.kernel()).await;
-            }
-        };
-        tokio::select! {
-            biased;
-            () = grace_period => self.forget_dropped_padding(),
-            () = self.users.boost_callers(self.kernel()) => {}
-        }
+        let wait_for_readers = async { wait_for_threads(self.list_padding_readers().await).await };
+        let _ = tokio::join!(
+            timeout(self.kernel().get_caller_timeout(), wait_for_readers),
+            self.callers.wait_for_threads(self.kernel())
+        );
+        self.forget_dropped_padding();
     }
 
     /// Called for a request that holds the inode's kernel lock. It may have locked `locked_page` too.
@@ -121,9 +118,11 @@ impl CachedFile {
         self.release_lock_with_permits(retained, &Semaphore::new(1)).await
     }
 
-    /// Holds one of `permits` during the steps that occupy threads.
+    /// Holds one of `permits`, and one of the mount's, during the steps that occupy threads.
     pub(super) async fn release_lock_with_permits(&self, retained: Option<LockMode>, permits: &Semaphore) {
-        let mut _permit = permits.acquire().await;
+        let acquire_permits =
+            async || (permits.acquire().await, self.kernel().release_permits.acquire().await);
+        let mut _permits = acquire_permits().await;
         while self.lock_state().time_slice.delays_release(retained, Instant::now()) {
             sleep(POLL_INTERVAL).await;
         }
@@ -133,9 +132,9 @@ impl CachedFile {
         if needs_raise(&self.lock_state()) {
             if self.has_padded_page() {
                 // Meanwhile the other files drop their pages, and can then share a scan.
-                drop(_permit);
+                drop(_permits);
                 self.list_padding_readers().await;
-                _permit = permits.acquire().await;
+                _permits = acquire_permits().await;
             }
             invalidation.make_size_unbounded().await;
             if self.lock_state().has_ambiguous_direct_writes() {
@@ -191,6 +190,9 @@ impl CachedFile {
                     (self.start_invalidation(WHOLE_FILE, |state| !state.has_unsent_assignment()).await, true)
                 }
             };
+            if retained.is_none() && !has_timed_out {
+                self.evict_padded_page().await;
+            }
             if retained.is_none() || self.lock_state().has_modifiable_pages() {
                 invalidation.drop_pages().await;
             }

@@ -4,7 +4,7 @@ use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use logmerge_fs::{Error, FileSystem, InodeNumber, Result};
 use logmerge_runtime::Counter;
@@ -12,9 +12,8 @@ use rustix::fs::{AtFlags, StatxFlags};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use super::grace_period::wait_for_all_threads;
 use super::padding_readers::ThreadScan;
-use super::tlb_barrier::BarrierProcesses;
+use super::tlb_barrier::{BarrierProcesses, PageCommand};
 use crate::linux::blocking::spawn_unqueued;
 use crate::own_mount::{InodeUse, OwnMount, read_status};
 use crate::watchdog::Watchdog;
@@ -23,6 +22,10 @@ use crate::watchdog::Watchdog;
 pub const LOCK_XATTR_NAME: &str = "system.logmerge.lock";
 /// Each needs several threads (I12).
 const MAX_CONCURRENT_RESTORATIONS: usize = 64;
+/// Each needs two threads and a barrier process (I12).
+const MAX_CONCURRENT_RELEASES: usize = 64;
+/// An eviction waits for a kernel thread on each core that has recently added a page. A scan is faster than a longer wait.
+const EVICTIONS_PER_CALLER_TIMEOUT: u32 = 4;
 
 /// Shared by all files.
 pub struct KernelAccess {
@@ -31,14 +34,14 @@ pub struct KernelAccess {
     pub own_mount: Arc<OwnMount>,
     pub lease: Duration,
     pub is_closing: AtomicBool,
-    /// When the last grace period for all threads of the host started. Locked during one.
-    pub host_grace_period_time: tokio::sync::Mutex<Option<Instant>>,
     /// Locked during a scan.
-    pub thread_scan: tokio::sync::Mutex<ThreadScan>,
+    pub thread_scan: Arc<tokio::sync::Mutex<ThreadScan>>,
+    pub release_permits: Semaphore,
     pub restoration_permits: Semaphore,
     barrier_processes: Arc<BarrierProcesses>,
     pub pass_counter: Counter,
     pub restoration_counter: Counter,
+    pub scan_counter: Counter,
 }
 
 pub fn read_size(descriptor: BorrowedFd<'_>, sync_flag: AtFlags) -> io::Result<u64> {
@@ -64,7 +67,7 @@ impl KernelAccess {
             own_mount,
             lease: file_system.environment().settings.lease,
             is_closing: AtomicBool::new(false),
-            host_grace_period_time: Default::default(),
+            release_permits: Semaphore::new(MAX_CONCURRENT_RELEASES),
             thread_scan: Default::default(),
             restoration_permits: Semaphore::new(MAX_CONCURRENT_RESTORATIONS),
             barrier_processes: Arc::default(),
@@ -73,6 +76,10 @@ impl KernelAccess {
             restoration_counter: metrics.register_metric(
                 "fuse_size_restorations",
                 "Attempts to give the kernel the true size of a file",
+            ),
+            scan_counter: metrics.register_metric(
+                "fuse_thread_scans",
+                "Scans of all threads of the host for readers of a file's last page",
             ),
             file_system,
         }
@@ -126,13 +133,20 @@ impl KernelAccess {
 
     /// Waits until no TLB refers to a page that has been dropped. See [`super::tlb_barrier`].
     pub async fn wait_for_tlb_flushes(&self, inode: InodeNumber) {
-        let barrier = tokio::spawn(self.barrier_processes.clone().run_barrier(self.own_mount.clone(), inode));
-        if let Ok(Ok(Err(error))) = timeout(self.get_caller_timeout(), barrier).await {
-            tracing::debug!(%inode, %error, "TLB barrier failed");
-            // This process may not read the file. A thread stays runnable until it has flushed the TLBs.
-            if error.kind() == io::ErrorKind::PermissionDenied {
-                wait_for_all_threads(self).await;
-            }
-        }
+        self.run_page_command(inode, PageCommand::Barrier, self.get_caller_timeout()).await;
+    }
+
+    /// Returns whether the page at `offset` was cached, had no other reference, and has been dropped.
+    pub async fn evict_page(&self, inode: InodeNumber, offset: u64) -> bool {
+        let duration = self.get_caller_timeout() / EVICTIONS_PER_CALLER_TIMEOUT;
+        self.run_page_command(inode, PageCommand::Evict { offset }, duration).await
+    }
+
+    /// Returns whether `command` has succeeded within `duration`.
+    async fn run_page_command(&self, inode: InodeNumber, command: PageCommand, duration: Duration) -> bool {
+        let task =
+            tokio::spawn(self.barrier_processes.clone().run_command(self.own_mount.clone(), inode, command));
+        let Ok(Ok(result)) = timeout(duration, task).await else { return false };
+        result.inspect_err(|error| tracing::debug!(%inode, ?command, %error, "page command failed")).is_ok()
     }
 }

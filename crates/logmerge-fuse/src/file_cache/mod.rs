@@ -24,6 +24,7 @@ mod padding_readers;
 mod pages;
 mod pending_reads;
 mod restoration;
+mod short_reads;
 mod size;
 mod split_writes;
 mod state;
@@ -61,7 +62,7 @@ use crate::linux::notifications::invalidate_attributes;
 use crate::own_mount::OwnMount;
 use crate::watchdog::Watchdog;
 
-/// Each can occupy two threads.
+/// Keeps one long list of files from taking all of the mount's permits.
 const MAX_CONCURRENT_FILES: usize = 16;
 /// How long a reply that the kernel is to discard waits for a restoration, whose reply it would discard too.
 const RESTORATION_WAIT_TIMEOUT: Duration = Duration::from_millis(50);
@@ -143,7 +144,7 @@ impl FileCaches {
         };
         let mut guard = None;
         if usage == AttributeUse::Stat && file.lock_state().needs_true_size_for_stat(size_bytes) {
-            file.users.add_caller(thread_id);
+            file.add_caller(thread_id);
             tokio::select! {
                 biased;
                 result = file.admit_with_true_size(thread_id, None) => guard = result.ok(),

@@ -1,7 +1,11 @@
 //! Finds the threads that may have found a file's padded last page, in any process of the host.
 //!
-//! `splice` sends no request for a cached page, and a descriptor can reach any process without one. A thread is runnable from the
-//! moment at which it finds the page until it has read the size. So only a scan of all threads, after the page was dropped, finds it.
+//! `splice` sends no request for a cached page, and a descriptor can reach any process without one. From the moment at which a thread
+//! finds the page until it has read the size, it is runnable and has a reference to the page. So there are two ways:
+//!
+//! 1. An **eviction** succeeds only for a page without references. If it removes the only padded page that the kernel has had, no such
+//!    thread exists.
+//! 2. Otherwise a **scan** of all threads, after the page was dropped, finds it. One scan runs at a time, for all files.
 
 use std::time::Instant;
 
@@ -13,14 +17,15 @@ use tokio::time::timeout_at;
 use super::grace_period::PROGRESS_TIMEOUT;
 use super::pages::{get_page_bytes, round_to_pages};
 use super::table::CachedFile;
-use crate::linux::blocking::spawn_unqueued;
-use crate::linux::process::{ThreadStatistics, list_all_threads, wait_for_runnable_threads};
+use crate::linux::process::{RunnableThreads, ThreadStatistics, list_all_threads};
 use crate::own_mount::identify_file;
 
 /// A page with padding, which the kernel has had since the last grace period.
 #[derive(Clone, Copy)]
 pub struct PaddedPage {
     offset: u64,
+    /// No other page has been padded in that time, and this one only once.
+    is_only_copy: bool,
     /// When the page was first known to be dropped.
     drop_time: Option<Instant>,
 }
@@ -53,21 +58,31 @@ fn list_inode_numbers(thread_id: u32) -> Option<HashSet<u32>> {
 }
 
 fn scan_threads() -> ThreadScan {
-    let (start_time, mut thread_ids) = (Some(Instant::now()), list_all_threads());
-    let own_id = rustix::thread::gettid().as_raw_pid() as u32;
-    thread_ids.retain(|thread_id| *thread_id != own_id);
-    let runnable_ids = wait_for_runnable_threads(thread_ids, start_time);
-    let delayed_threads = wait_for_runnable_threads(runnable_ids, Some(Instant::now() + PROGRESS_TIMEOUT))
+    let start_time = Some(Instant::now());
+    let delayed_threads = RunnableThreads::read(list_all_threads())
+        .wait_for(PROGRESS_TIMEOUT)
+        .list_ids()
         .into_iter()
         .map(|thread_id| DelayedThread { thread_id, inode_numbers: list_inode_numbers(thread_id) });
     ThreadScan { start_time, delayed_threads: delayed_threads.collect() }
 }
 
 impl CachedFile {
-    /// Called before a reply after which the kernel may have a page that is padded from `end_offset`.
-    pub(super) fn record_padding(&self, end_offset: u64) {
-        let offset = round_to_pages(end_offset..end_offset).start;
-        *self.padded_page.lock() = Some(PaddedPage { offset, drop_time: None });
+    /// Called before a reply after which the kernel may have pages that are padded from `end_offset` to `pages_end_offset`.
+    pub(super) fn record_padding(&self, end_offset: u64, pages_end_offset: u64) {
+        let (offset, mut page) = (round_to_pages(end_offset..end_offset).start, self.padded_page.lock());
+        let is_only_copy = page.is_none() && pages_end_offset == offset + get_page_bytes();
+        *page = Some(PaddedPage { offset, is_only_copy, drop_time: None });
+    }
+
+    /// Spares the scan if no thread has found the padded page. Call it during an invalidation of the file, before its passes.
+    pub(super) async fn evict_padded_page(&self) {
+        let Some(page) = self.padded_page.lock().filter(|page| page.is_only_copy) else { return };
+        if !self.lock_state().may_kernel_drop_pages()
+            && self.kernel().evict_page(self.inode, page.offset).await
+        {
+            self.padded_page.lock().take_if(|page| page.is_only_copy);
+        }
     }
 
     pub(super) fn has_padded_page(&self) -> bool {
@@ -89,9 +104,15 @@ impl CachedFile {
         let list_readers = async {
             // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
             tokio::task::yield_now().await;
-            let mut scan = self.kernel().thread_scan.lock().await;
-            while scan.start_time <= Some(drop_time) {
-                *scan = spawn_unqueued(scan_threads).await.unwrap_or_default();
+            let mut scan = self.kernel().thread_scan.clone().lock_owned().await;
+            if scan.start_time <= Some(drop_time) {
+                self.kernel().scan_counter.inc();
+                // The lock stays with the scan if this call times out, so that no second one starts.
+                let replace_scan = move || {
+                    *scan = scan_threads();
+                    scan
+                };
+                scan = tokio::task::spawn_blocking(replace_scan).await.expect("scan_threads does not panic");
             }
             let inode_number = truncate_inode_number(self.inode);
             let may_use_file = |thread: &&DelayedThread| {

@@ -10,7 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::sharded::Sharded;
 
-/// Far below the slots that the kernel grants to an unprivileged mount.
+/// Far below the slots that the kernel has.
 const MAX_PENDING_READ_COUNT: usize = 128;
 
 #[derive(Default)]

@@ -7,6 +7,7 @@ use logmerge_fs::{Attributes, LockMode, Timestamp};
 use rangemap::RangeSet;
 
 use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
+use super::short_reads::ShortReads;
 use super::size::{KernelSize, ReplyEffect, SizeState};
 use super::split_writes::SplitWrites;
 use super::time_slice::TimeSlice;
@@ -18,8 +19,8 @@ use crate::linux::notifications::UNBOUNDED_BYTES;
 pub struct HandleKind {
     pub is_readable: bool,
     pub is_writable: bool,
-    /// It is writable, and `/proc` may not show whether a write through it is an append, so only an unbounded size can. Either it
-    /// has `O_DIRECT`, which lets `io_uring` write during an unrelated system call, or this process may not trace every caller.
+    /// It is writable and has `O_DIRECT`, which lets `io_uring` write during an unrelated system call. `/proc` may then not show whether
+    /// a write is an append, so only an unbounded size can.
     pub is_direct_writer: bool,
     /// Its writes go through the page cache.
     pub is_buffered_writer: bool,
@@ -130,11 +131,14 @@ pub struct FileState {
     /// has the exclusive lock, and its release has not become final.
     pub may_continue_write: bool,
     pub split_writes: SplitWrites,
+    pub short_reads: ShortReads,
     /// The thread that sent the last direct WRITE, and the number of that request.
     pub last_writer: (u32, u64),
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
     pub has_reachable_pages: bool,
     pub has_had_page_read: bool,
+    /// Whether a handle has bypassed the page cache since the file was last closed.
+    pub has_had_direct_handle: bool,
     /// Whether pages may have data that no writeback has stored.
     has_been_mappable: bool,
     /// That of the last attributes that the kernel was allowed to apply.
@@ -165,9 +169,11 @@ impl FileState {
             has_buffered_write: false,
             may_continue_write: false,
             split_writes: SplitWrites::default(),
+            short_reads: ShortReads::default(),
             last_writer: (0, 0),
             has_reachable_pages: false,
             has_had_page_read: false,
+            has_had_direct_handle: false,
             has_been_mappable: false,
             cached_mtime: None,
         }
@@ -193,6 +199,15 @@ impl FileState {
 
     pub fn has_modifiable_pages(&self) -> bool {
         self.handles.mappable > 0 && self.pages.has_pages()
+    }
+
+    /// Whether the kernel may drop a page that has references, without a notification. It does so in a write or an `mmap` of a direct
+    /// handle, and after a reply with a new size or mtime, which follows a write or an outage.
+    pub fn may_kernel_drop_pages(&self) -> bool {
+        self.has_had_direct_handle
+            || self.has_been_mappable
+            || self.restoration.is_some()
+            || self.size.get_known_bytes().is_none()
     }
 
     pub fn list_modifiable_ranges(&self) -> RangeSet<u64> {
@@ -233,6 +248,7 @@ impl FileState {
             self.pages.stop_tracking(self.lock.filter(|_| is_current).and_then(|lock| lock.ctime));
             self.has_reachable_pages = false;
         }
+        self.has_had_direct_handle &= self.handles.total > 0;
         if !self.is_protected() {
             self.lock = None;
         }

@@ -9,7 +9,7 @@ use logmerge_runtime::HashMap;
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
-use super::grace_period::FileUsers;
+use super::grace_period::FileCallers;
 use super::kernel::KernelAccess;
 use super::padding_readers::PaddedPage;
 use super::pages::PageState;
@@ -90,7 +90,7 @@ impl FileTable {
                 outage_count: AtomicU64::new(shard.kernel.count_outages()),
                 state_changed: Notify::new(),
                 watch: Mutex::default(),
-                users: FileUsers::default(),
+                callers: FileCallers::default(),
                 padded_page: Mutex::default(),
                 next_assignment_time: Mutex::default(),
             })
@@ -133,7 +133,7 @@ pub struct SharedFile {
     state_changed: Notify,
     /// Shared by the readable handles.
     pub(super) watch: Mutex<Weak<WatchedFile>>,
-    pub(super) users: FileUsers,
+    pub(super) callers: FileCallers,
     pub(super) padded_page: Mutex<Option<PaddedPage>>,
     pub(super) next_assignment_time: Mutex<Option<Instant>>,
 }

@@ -26,7 +26,7 @@ const MAX_AIO_BATCH_LENGTH: u64 = 256;
 
 impl OpenFiles {
     /// Called before the reply to a direct READ at the file `offset`, which has `slices`.
-    pub async fn copy_to_mapped_buffer(
+    pub(super) async fn copy_to_mapped_buffer(
         &self,
         file_system: &FileSystem,
         handle: FileHandle,

@@ -52,7 +52,6 @@ pub struct OpenFiles {
     pub process_ids: ProcessIds,
     /// Whether the kernel can map a file that is open for direct I/O.
     has_direct_io_mmap: AtomicBool,
-    may_trace_every_caller: bool,
     shared_mappings: shared_mappings::SharedMappings,
     reply_device: OnceLock<OwnedFd>,
     watchdog: Arc<Watchdog>,
@@ -67,8 +66,6 @@ impl OpenFiles {
             last_opened_handles: Default::default(),
             process_ids: ProcessIds::default(),
             has_direct_io_mmap: AtomicBool::new(false),
-            may_trace_every_caller: rustix::thread::capabilities(None)
-                .is_ok_and(|sets| sets.effective.contains(CapabilitySet::SYS_PTRACE)),
             shared_mappings: Default::default(),
             reply_device: OnceLock::new(),
             watchdog,
@@ -123,7 +120,7 @@ impl OpenFiles {
     }
 
     /// Whether a write or truncation of `inode` must clear its set-id bits although the request does not say so. Only
-    /// a direct WRITE can, and on overlayfs it reflects the capabilities of the mounter.
+    /// a direct WRITE can.
     async fn must_clear_setid(&self, file_system: &FileSystem, inode: InodeNumber) -> Result<bool> {
         let thread_id = file_system.caller().id;
         // A capability held in another user namespace does not count.

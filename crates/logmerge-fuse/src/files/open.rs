@@ -44,13 +44,6 @@ fn is_protected_file(level: u8, directory: &Attributes, owner_uid: u32, caller_u
 }
 
 impl OpenFiles {
-    /// See [`HandleKind::is_direct_writer`]. An untraceable write through an `O_APPEND` descriptor counts as an append.
-    fn may_hide_append_flags(&self, flags: OpenFlags) -> bool {
-        flags.acc_mode() != OpenAccMode::O_RDONLY
-            && (has_flag(flags, libc::O_DIRECT)
-                || !self.may_trace_every_caller && !has_flag(flags, libc::O_APPEND))
-    }
-
     fn lock_opened_handles(&self, thread_id: u32) -> MutexGuard<'_, HashMap<u32, FileHandle>> {
         self.last_opened_handles[thread_id as usize % OPENER_SHARD_COUNT].lock()
     }
@@ -68,7 +61,7 @@ impl OpenFiles {
         let kind = HandleKind {
             is_readable: flags.acc_mode() != OpenAccMode::O_WRONLY,
             is_writable,
-            is_direct_writer: self.may_hide_append_flags(flags),
+            is_direct_writer: is_writable && has_flag(flags, libc::O_DIRECT),
             // An older kernel allows no shared mapping otherwise. The page cache would divide an append at page boundaries.
             is_buffered_writer: flags.acc_mode() == OpenAccMode::O_RDWR
                 && !is_appending
@@ -90,8 +83,12 @@ impl OpenFiles {
         let is_being_written = || {
             cache.has_local_writer() || cache.is_contended() && is_recently_modified(file_system, attributes)
         };
+        let avoids_page_cache = || has_flag(flags, libc::O_DIRECT) || is_being_written();
         let uses_page_cache =
-            kind.is_buffered_writer || !(is_writable || self.has_direct_io_mmap() && is_being_written());
+            kind.is_buffered_writer || !(is_writable || self.has_direct_io_mmap() && avoids_page_cache());
+        if !uses_page_cache {
+            cache.record_direct_io();
+        }
         let mut reply_flags = FopenFlags::empty();
         reply_flags.set(FopenFlags::FOPEN_DIRECT_IO, !uses_page_cache);
         // The FLUSH of a writable handle reports its lost writes.
@@ -142,7 +139,7 @@ impl OpenFiles {
     ) -> Result<CreateReply> {
         let cached_file = self.caches.get_new_file(created.1.inode);
         // The kernel's size of an unprotected file may be outdated.
-        let is_protected = flags.acc_mode() != OpenAccMode::O_WRONLY || self.may_hide_append_flags(flags);
+        let is_protected = flags.acc_mode() != OpenAccMode::O_WRONLY || has_flag(flags, libc::O_DIRECT);
         self.finish_create(file_system, created, cached_file, flags, is_protected).await
     }
 

@@ -20,22 +20,36 @@ impl OpenFiles {
         })
     }
 
-    /// Runs a READ that bypasses the page cache.
+    /// Runs a READ that bypasses the page cache. Returns `None` if it has answered the request.
     pub async fn read_file(
         &self,
         file_system: &FileSystem,
+        request_id: RequestId,
         handle: FileHandle,
         offset: u64,
         length: usize,
-    ) -> Result<Vec<Bytes>> {
-        let open_file = self.handles.inspect(handle, Arc::clone)?;
-        open_file.cache.file.prepare_direct_read().await?;
-        let (_, file) = self.get_current_file(file_system, handle).await?;
-        let read = || file.read_slices(offset, length, LockMode::Shared);
-        let bytes = offset..offset + length as u64;
-        let slices = open_file.cache.read_between_writes(bytes, file_system.caller().id, read).await?;
-        open_file.cache.wait_for_running_resize(&file, file_system.caller().id).await?;
-        Ok(slices)
+    ) -> Result<Option<Vec<Bytes>>> {
+        let (open_file, thread_id) = (self.handles.inspect(handle, Arc::clone)?, file_system.caller().id);
+        loop {
+            open_file.cache.file.prepare_direct_read().await?;
+            let (_, file) = self.get_current_file(file_system, handle).await?;
+            let read = || file.read_slices(offset, length, LockMode::Shared);
+            let bytes = offset..offset + length as u64;
+            let slices = open_file.cache.read_between_writes(bytes, thread_id, read).await?;
+            open_file.cache.wait_for_running_resize(&file, thread_id).await?;
+            self.copy_to_mapped_buffer(file_system, handle, offset, &slices).await?;
+            let read_length: usize = slices.iter().map(Bytes::len).sum();
+            if !open_file.uses_page_cache || [0, length].contains(&read_length) {
+                return Ok(Some(slices));
+            }
+            let phase = self.watchdog.get_phase();
+            let end_offset = offset + read_length as u64;
+            if let Some(_size) = Box::pin(open_file.cache.fix_size(&file, end_offset, thread_id)).await?
+                && self.try_send_reply(phase, EncodedReply::for_fields(request_id, &[]), &slices)
+            {
+                return Ok(None);
+            }
+        }
     }
 
     /// Answers a READ that fills pages, unless it fails.

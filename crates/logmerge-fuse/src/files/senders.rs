@@ -28,7 +28,7 @@ pub enum WriteOrigin {
     /// A write at the file position.
     Position,
     InlineIoUring,
-    /// This process lacks the privileges to find out.
+    /// `/proc` does not show the call.
     Untraceable,
     /// A worker of `io_uring`, or one of several possible senders.
     Unknown,

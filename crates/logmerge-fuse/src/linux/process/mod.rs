@@ -17,8 +17,8 @@ use rustix::thread::CapabilitySet;
 
 pub use self::credentials::{has_own_user_ids, read_credentials};
 pub use self::progress::{
-    ProgressProbe, Sleep, identify_sleep, is_suspended, list_all_threads, list_descendant_threads,
-    wait_for_runnable_threads,
+    ProgressProbe, RunnableThreads, Sleep, identify_sleep, is_suspended, list_all_threads,
+    list_descendant_threads,
 };
 pub use self::system_call::{EndRelativeRange, ReadArguments, SystemCall, WriteArguments};
 

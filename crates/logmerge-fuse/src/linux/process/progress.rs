@@ -229,12 +229,32 @@ impl RunnableThread {
     }
 }
 
-/// Blocks until each of `thread_ids` that is runnable has slept, used CPU time or started to exit, or until `deadline`. Returns those that have not.
-pub fn wait_for_runnable_threads(thread_ids: Vec<u32>, deadline: Option<Instant>) -> Vec<u32> {
-    let mut threads = Vec::from_iter(thread_ids.into_iter().filter_map(RunnableThread::read));
-    while !threads.is_empty() && deadline.is_none_or(|deadline| Instant::now() < deadline) {
-        std::thread::sleep(RUNNABLE_POLL_INTERVAL);
-        threads.retain_mut(|thread| !thread.has_progressed());
+/// Threads that have not slept, used CPU time or started to exit since they were found runnable. Its functions block.
+#[derive(Default)]
+pub struct RunnableThreads(Vec<RunnableThread>);
+
+impl RunnableThreads {
+    /// Omits the calling thread.
+    pub fn read(thread_ids: Vec<u32>) -> Self {
+        let own_id = rustix::thread::gettid().as_raw_pid() as u32;
+        Self(thread_ids.into_iter().filter(|id| *id != own_id).filter_map(RunnableThread::read).collect())
     }
-    threads.into_iter().map(|thread| thread.thread_id).collect()
+
+    /// Returns those that remain after at most `timeout`.
+    pub fn wait_for(mut self, timeout: Duration) -> Self {
+        let start_time = Instant::now();
+        while !self.is_empty() && start_time.elapsed() < timeout {
+            std::thread::sleep(RUNNABLE_POLL_INTERVAL);
+            self.0.retain_mut(|thread| !thread.has_progressed());
+        }
+        self
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn list_ids(&self) -> Vec<u32> {
+        self.0.iter().map(|thread| thread.thread_id).collect()
+    }
 }

@@ -1,13 +1,13 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 
-use rustix::fs::{FallocateFlags, SeekFrom, fallocate, ftruncate, seek};
+use rustix::fs::{FallocateFlags, OFlags, SeekFrom, fallocate, ftruncate, seek};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
 use super::mappings::Mapping;
-use super::{open_read_write, run_in_each_kernel_mode, run_threads};
+use super::{get_round_count, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background};
 
 #[test]
 fn appends_from_several_nodes_keep_every_record() {
@@ -108,5 +108,38 @@ fn holes_are_visible_on_other_nodes_and_the_size_limit_loses_nothing() {
         assert_eq!(rustix::io::write(&appender, b"x"), Err(Errno::FBIG));
         assert_eq!(fallocate(&writer, FallocateFlags::empty(), MAX_SIZE, 1), Err(Errno::FBIG));
         assert_eq!((read_pair(OFFSET + 599_999), reader.metadata().unwrap().len()), ([1, 0], MAX_SIZE));
+    });
+}
+
+/// Linux continues a short direct read through the page cache, if the handle uses that and the file has grown.
+#[test]
+fn short_direct_read_returns_one_version() {
+    run_in_each_kernel_mode("", |_, [local, remote, _]| {
+        for (name, writer_mount) in [("local", local), ("remote", remote)] {
+            fs::write(local.join(name), [0; 512]).unwrap();
+            let readers = [0, libc::O_DIRECT].map(|flag| {
+                let file = File::options().read(true).custom_flags(flag).open(local.join(name)).unwrap();
+                rustix::fs::fcntl_setfl(&file, OFlags::DIRECT).unwrap();
+                file
+            });
+            let check_read = |index: usize, _| {
+                let mut buffer = memmap2::MmapMut::map_anon(4096).unwrap();
+                let length = readers[index % 2].read_at(&mut buffer, 0).unwrap();
+                let is_uniform = buffer[..length].iter().all(|byte| *byte == buffer[0]);
+                let last_byte = buffer[..length].last();
+                assert!(
+                    is_uniform && [512, 1024].contains(&length),
+                    "name={name}, index={index}, length={length}, first_byte={}, last_byte={last_byte:?}",
+                    buffer[0]
+                );
+            };
+            let writer = File::options().write(true).open(writer_mount.join(name)).unwrap();
+            run_with_background(6, check_read, || {
+                for round in 0..get_round_count(200) {
+                    writer.write_all_at(&[round as u8; 1024], 0).unwrap();
+                    writer.set_len(512).unwrap();
+                }
+            });
+        }
     });
 }

@@ -9,7 +9,7 @@ use crate::fixture::{Cluster, wait_until};
 const KERNEL_OPTIONS: [&str; 2] = ["", "--mount-option --legacy-kernel"];
 
 /// `options` are those of `cluster up`. The mounts 1 and 2 export metrics.
-fn start_cluster(options: &str) -> Cluster {
+pub fn start_cluster(options: &str) -> Cluster {
     let cluster = Cluster::start(&format!("--mounts 1 {options}"));
     let mut command = cluster.create_command(&format!("cluster up . --mounts 3 {options}"));
     assert!(command.env("LOGMERGE_METRICS_ADDRESS", "127.0.0.1:0").output().unwrap().status.success());
@@ -17,7 +17,7 @@ fn start_cluster(options: &str) -> Cluster {
 }
 
 /// A counter that has never been incremented may be absent.
-fn read_metric(cluster: &Cluster, node: &str, name: &str) -> u64 {
+pub fn read_metric(cluster: &Cluster, node: &str, name: &str) -> u64 {
     let (page, prefix) = (cluster.get_metrics_page(node, "/metrics"), format!("logmerge_{name} "));
     page.lines().find_map(|line| line.strip_prefix(&prefix)).map_or(0, |value| value.parse().unwrap())
 }

@@ -2,16 +2,21 @@
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Read, Write};
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, OpenOptionsExt, PermissionsExt};
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use rustix::process::{Pid, Signal, kill_process};
 
+use super::directory_users::{read_metric, start_cluster};
 use super::lease_expiry::signal_servers;
 use super::mappings::Mapping;
 use super::sizes::read_with_sendfile;
-use super::{open_read_write, run_in_each_kernel_mode};
+use super::{
+    assert_no_mount_was_fenced, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background,
+};
 use crate::fixture::wait_until;
+use crate::isolation::run_in_own_process;
 
 /// A process that has inherited a descriptor, never sleeps and sends no request. A mount cannot distinguish it from a
 /// reader that was preempted between finding the last page and reading the size.
@@ -97,6 +102,67 @@ fn append_waits_for_a_reader_that_is_no_descendant_of_an_opener() {
             process.assert_runs_during(round, || writer.write_all(b"\n"));
         }
     });
+}
+
+/// To the kernel, the pipe's reference is the same as that of a preempted `sendfile`.
+#[test]
+fn remote_append_scans_the_host_only_if_the_last_page_has_a_reference() {
+    const ROUND_COUNT: usize = 20;
+    run_in_own_process(|| {
+        let cluster = start_cluster("--set lease=200s");
+        let count_scans = || read_metric(&cluster, "mount-1", "fuse_thread_scans_total") as usize;
+        let mut writer =
+            File::options().create(true).append(true).open(cluster.get_path("mnt/0/file")).unwrap();
+        writer.write_all(b"\n").unwrap();
+        let reader = File::open(cluster.get_path("mnt/1/file")).unwrap();
+        for round in 0..ROUND_COUNT {
+            assert_eq!(reader.read_at(&mut [0; 100], 0).unwrap(), round + 1);
+            writer.write_all(b"\n").unwrap();
+        }
+        // The kernel's own threads take references too, as in a compaction.
+        let scan_count = count_scans();
+        assert!(scan_count <= ROUND_COUNT / 10, "scan_count={scan_count}");
+
+        let script = r#"setsid --fork sh -c "$0""#;
+        let process = RunnableProcess::spawn_with_input(reader.try_clone().unwrap(), script);
+        for round in 0..ROUND_COUNT {
+            let (_pipe_reader, pipe_writer) = std::io::pipe().unwrap();
+            rustix::fs::sendfile(&pipe_writer, &reader, Some(&mut 0), 100).unwrap();
+            process.assert_runs_during(round, || writer.write_all(b"\n"));
+        }
+        assert_eq!(count_scans(), scan_count + ROUND_COUNT);
+    })
+}
+
+#[test]
+fn concurrent_releases_of_mapped_files_share_scans_and_threads() {
+    const FILE_COUNT: usize = 1200;
+    run_in_own_process(|| {
+        let cluster = start_cluster("--set lease=200s");
+        let get_path = |mount_index, index| cluster.get_path(format!("mnt/{mount_index}/{index}"));
+        (0..FILE_COUNT).for_each(|index| fs::write(get_path(0, index), [1]).unwrap());
+        // Each opener exits, so any process may have inherited its file.
+        let _mappings = run_threads(FILE_COUNT, |index| {
+            let mapping = Mapping::new_read_only(&File::open(get_path(1, index)).unwrap(), 1);
+            assert_eq!(mapping.try_read_byte(0), Some(1));
+            mapping
+        });
+        let task_directory = format!("/proc/{}/task", cluster.get_process_id("mount-1"));
+        let count_threads = || fs::read_dir(&task_directory).unwrap().count();
+        let (idle_count, peak_count) = (count_threads(), AtomicUsize::new(0));
+        let record_peak = |_, _| _ = peak_count.fetch_max(count_threads(), Ordering::Relaxed);
+        let change_mode =
+            |index| fs::set_permissions(get_path(0, index), fs::Permissions::from_mode(0o444)).unwrap();
+        run_with_background(1, record_peak, || drop(run_threads(FILE_COUNT, change_mode)));
+        let peak_count = peak_count.into_inner();
+        assert!(
+            peak_count <= idle_count + FILE_COUNT / 2,
+            "idle_count={idle_count}, peak_count={peak_count}"
+        );
+        let scan_count = read_metric(&cluster, "mount-1", "fuse_thread_scans_total") as usize;
+        assert!((1..FILE_COUNT / 2).contains(&scan_count), "scan_count={scan_count}");
+        assert_no_mount_was_fenced(&cluster);
+    })
 }
 
 /// The pipe keeps a reference to the page, as does a `read` that has the old size and has yet to copy its data.
