@@ -170,7 +170,7 @@ impl Client {
         &self,
         lock: AdvisoryLock,
     ) -> Result<Option<AdvisoryLock>, ClientError> {
-        self.release_before_upgrade(lock).await?;
+        self.prepare_conversion(lock).await?;
         loop {
             let attempt = self.start_lock_attempt(lock, true).await?;
             if let Some(conflict) = self.finish_lock_attempt(attempt, lock).await? {
@@ -186,7 +186,7 @@ impl Client {
         lock: AdvisoryLock,
         interrupt: impl Future<Output = ()>,
     ) -> Result<bool, ClientError> {
-        self.release_before_upgrade(lock).await?;
+        self.prepare_conversion(lock).await?;
         let mut interrupt = std::pin::pin!(interrupt);
         loop {
             let changed = self.shared.signals.advisory_locks_changed.notified();
@@ -260,11 +260,22 @@ impl Client {
     }
 
     /// As on Linux, an upgrade of a `flock` first drops the shared lock, so that two upgrades cannot deadlock.
-    async fn release_before_upgrade(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
-        let is_upgrade = lock.is_flock
-            && lock.is_exclusive
-            && self.shared.state.lock().advisory_locks.iter_owner_locks(lock).any(|held| !held.is_exclusive);
-        if is_upgrade { self.release_advisory_lock(lock).await } else { Ok(()) }
+    async fn prepare_conversion(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
+        let has_other_type = |held: AdvisoryLock| held.is_exclusive != lock.is_exclusive;
+        let is_conversion =
+            self.shared.state.lock().advisory_locks.iter_owner_locks(lock).any(has_other_type);
+        if is_conversion && !lock.is_exclusive {
+            self.commit_before_release().await;
+        } else if is_conversion && lock.is_flock {
+            self.release_advisory_lock(lock).await?;
+        }
+        Ok(())
+    }
+
+    /// A replay could otherwise repeat a change that was made under the lock while the next holder relies on it.
+    async fn commit_before_release(&self) {
+        // `fsync` and the refusal of the uid report a loss.
+        self.commit().await.ok();
     }
 
     /// Sends nothing if the owner holds no lock in the range. Waits for no other request, since confirmations wait for releases.
@@ -272,6 +283,7 @@ impl Client {
         let is_held = self.shared.state.lock().advisory_locks.iter_owner_locks(lock).next().is_some();
         if is_held {
             self.shared.state.lock().check_lock_limit(AdvisoryAction::Unlock, lock)?;
+            self.commit_before_release().await;
             self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
         }
         Ok(())

@@ -62,7 +62,7 @@ pub(crate) struct Shared {
 impl Drop for Shared {
     /// Fails the transaction handles that outlive the client.
     fn drop(&mut self) {
-        self.state.lock().reset_registration();
+        self.state.lock().items.mark_transactions_lost();
     }
 }
 
@@ -202,9 +202,17 @@ impl Client {
         }
     }
 
-    /// Commits every operation completed since the last fence, and returns the sequence of the last commit.
-    /// Concurrent callers share one commit. A [`TransactionHandle`](crate::TransactionHandle) tells whether an
-    /// earlier fence lost an operation.
+    /// Returns at once, unless the client knows of a fence and has not finished the replay.
+    pub async fn wait_for_replay(&self) -> Result<(), ClientError> {
+        if !self.shared.state.read().process.replay_gate.is_closed() {
+            return Ok(());
+        }
+        Box::pin(self.shared.wait_until(|state| (!state.process.replay_gate.is_closed()).then_some(()))).await
+    }
+
+    /// Commits every completed operation, and returns the sequence of the last commit. It waits through a fence, and fails if the
+    /// replay drops an operation. Concurrent callers share one commit. A [`TransactionHandle`](crate::TransactionHandle) tells
+    /// whether an earlier fence lost an operation.
     pub async fn commit(&self) -> Result<Sequence, ClientError> {
         let handle = {
             let mut state = self.shared.state.lock();
@@ -255,11 +263,21 @@ impl Client {
 
     /// Reverses one [`Operation::open_inode`].
     pub fn close_inode(&self, inode: InodeNumber) {
-        if self.shared.state.read().process.open_inodes.try_close_locally(inode) {
+        let state = self.shared.state.read();
+        if state
+            .process
+            .open_inodes
+            .try_close_locally(inode, |copy| state.log_end_of_caching(inode, copy.fingerprint))
+        {
             return;
         }
-        let mut state = self.shared.state.lock();
-        if state.process.open_inodes.close_inode(inode) {
+        drop(state);
+        let state = self.shared.state.lock();
+        if state
+            .process
+            .open_inodes
+            .close_inode(inode, |copy| state.log_end_of_caching(inode, copy.fingerprint))
+        {
             state.send_to_shard(&Key::for_inode(inode), ClientLockMessage::CloseInodes(vec![inode]));
         }
     }

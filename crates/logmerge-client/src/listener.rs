@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use logmerge_format::InodeNumber;
 use logmerge_rpc::messages::ClientAdvisoryMessage;
 use tokio::sync::mpsc;
@@ -18,9 +18,22 @@ pub trait ClientListener: Send + Sync {
     /// what they write is committed before the release. It must not wait for another client. Also called after a fence.
     async fn invalidate_inodes(&self, inodes: Vec<InodeNumber>, retained: Option<crate::LockMode>);
 
-    /// Called before any operation runs under the new client id. Every pending
-    /// [`TransactionHandle`](crate::TransactionHandle) is already `Lost`.
+    /// Called before the client registers again. No operation runs until [`Self::handle_replay`] has returned.
     fn handle_fence(&self);
+
+    /// Called after one or more fences, when every earlier [`TransactionHandle`](crate::TransactionHandle) is committed or lost.
+    fn handle_replay(&self, _report: &crate::ReplayReport) {}
+
+    /// Writes `data` at the end of `inode`, for an operation that has called [`declare_append`](crate::Operation::declare_append).
+    /// Returns `None` if it fails or is blocked.
+    fn repeat_append(
+        &self,
+        _operation: &mut crate::Operation<'_>,
+        _inode: InodeNumber,
+        _data: bytes::Bytes,
+    ) -> Option<()> {
+        None
+    }
 
     /// Called after a fence, before any operation runs, with the advisory locks that this client could not reclaim.
     fn handle_lost_locks(&self, _locks: &[crate::AdvisoryLock]) {}
@@ -65,6 +78,8 @@ pub(crate) async fn run_orphan_sweeps(shared: Arc<Shared>) {
         if let Some(listener) = shared.get_listener() {
             crate::run_in_background(listener.sweep_orphans()).await;
         }
+        // A request that arrived meanwhile may precede a fence, after which the leader pauses the sweeps.
+        shared.signals.sweep_requested.notified().now_or_never();
     }
 }
 

@@ -26,6 +26,9 @@ pub(crate) struct ClientMetrics {
     pub shard_streams: Counter,
     pub pinned_lock_requests: Counter,
     pub fences: Counter,
+    unclean_replays: Counter,
+    replayed_operations: Counter,
+    dropped_operations: Counter,
 }
 
 impl ClientMetrics {
@@ -79,6 +82,18 @@ impl ClientMetrics {
                 "Lock requests that pinned locks of one shard while waiting for another",
             ),
             fences: register("client_fences", "Times that the client was fenced"),
+            unclean_replays: register(
+                "client_unclean_replays",
+                "Fences after which an operation was dropped or an answer had changed",
+            ),
+            replayed_operations: register("client_replayed_operations", "Changes repeated after a fence"),
+            dropped_operations: register("client_dropped_operations", "Changes lost in a fence"),
         }
+    }
+
+    pub fn record_replay(&self, report: &crate::ReplayReport) {
+        self.unclean_replays.inc_by(u64::from(!report.is_clean));
+        self.replayed_operations.inc_by(report.replayed_count as u64);
+        self.dropped_operations.inc_by(report.dropped_operations.len() as u64);
     }
 }

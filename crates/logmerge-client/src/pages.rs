@@ -3,23 +3,26 @@
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::LockMode;
 
+use crate::replay::Fingerprint;
 use crate::{Blocked, Client, Operation};
 
 impl Operation<'_> {
     /// Locks the open `inode`. The listener invalidates it before the client has less than `mode`. Takes effect at once, so
     /// call it last, in an operation that writes nothing.
     pub fn lock_for_listener(&mut self, inode: InodeNumber, mode: LockMode) -> Result<(), Blocked> {
-        self.get(&Key::for_inode(inode), mode)?;
+        let key = Key::for_inode(inode);
+        let value = self.get(&key, mode)?;
         // Other operations run during an invalidation, but this one would have it repeated.
         if self.state.process.invalidations.contains(inode) {
             return Err(self.mark_blocked());
         }
-        self.state.process.open_inodes.mark_cached(inode, mode);
+        self.state.process.open_inodes.mark_cached(inode, mode, Fingerprint::for_item(&key, value.as_ref()));
         Ok(())
     }
 
     /// Declares that this operation writes modified pages of `inode` back, for which an invalidation may be waiting.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
+        self.trace.mark_writeback();
         if self.state.process.invalidations.contains(inode)
             && let Ok(state) = self.get_exclusive_state()
         {

@@ -47,6 +47,7 @@ impl FileSystem {
     /// Caches `inodes` with one lock request, ahead of a [`get_attributes`](Self::get_attributes) of each.
     pub async fn prefetch_attributes(&self, inodes: &[InodeNumber]) -> Result<()> {
         self.run(|operation| {
+            operation.declare_internal();
             for inode in inodes {
                 operation.declare_read(&Key::for_inode(*inode), LockMode::Shared);
             }

@@ -63,12 +63,15 @@ impl WritePosition {
 pub enum WriteMode {
     /// A write that a program has made.
     Direct(WritePosition),
+    /// Like `Direct`, for a program that wants the end of the file and does not learn the offset. If another client appends
+    /// during a fence, the replay writes after that data.
+    Append(WritePosition),
     /// Modified pages of a mapping. Never extends the file.
     Writeback {
         /// The file offset of the first byte.
         offset: u64,
-        /// [`FileSystem::fence_count`] when the pages were read. After a later fence they may be older than the
-        /// file, so the write fails with `EIO`.
+        /// [`FileSystem::fence_count`] when the pages were read. After a later fence the write fails with `EIO`,
+        /// unless the replay was clean and has found the file unchanged.
         fence_count: u64,
     },
 }
@@ -312,13 +315,24 @@ impl File {
         precondition: impl Fn() -> Result<()>,
     ) -> Result<u64> {
         ensure(data.len() <= MAX_ATOMIC_BYTES, libc::EINVAL)?;
-        self.check_writeback(mode)?;
         let is_writeback = matches!(mode, WriteMode::Writeback { .. });
+        if is_writeback {
+            // Invalid pages must fail without a request for the lock.
+            self.description.shared.client.wait_for_replay().await?;
+            self.check_writeback(mode)?;
+        }
         let write = |operation: &mut Operation<'_>, inode: &mut Inode| {
             precondition()?;
             let mut data = data.clone();
             let offset = match mode {
                 WriteMode::Direct(position) => position.to_offset(inode.value.size_bytes)?,
+                WriteMode::Append(position) => {
+                    let offset = position.to_offset(inode.value.size_bytes)?;
+                    if offset == inode.value.size_bytes {
+                        operation.declare_append();
+                    }
+                    offset
+                }
                 WriteMode::Writeback { offset, .. } => {
                     self.check_writeback(mode)?;
                     operation.declare_writeback(inode.number);

@@ -24,6 +24,7 @@ use crate::orphans::Orphans;
 use crate::pages::PageWriters;
 use crate::pins::FencedOpens;
 use crate::refusals::Refusals;
+use crate::replays::SurvivingPages;
 use crate::{Error, ErrorKind, FileType, Owner, RefusalReason, Result};
 
 /// The options of [`FileSystem::connect`].
@@ -129,6 +130,7 @@ pub(crate) struct Shared {
     fence_count: AtomicU64,
     pub spill_store: Arc<crate::spill_log::SpillStore>,
     pub page_writers: PageWriters,
+    pub surviving_pages: SurvivingPages,
     kernel: Mutex<Option<Weak<dyn Kernel>>>,
     server_client: OnceLock<ServerClient>,
 }
@@ -148,6 +150,7 @@ impl FileSystem {
             lock_holders: LockHolders::new(),
             fence_count: AtomicU64::new(0),
             page_writers: PageWriters::default(),
+            surviving_pages: SurvivingPages::default(),
             kernel: Mutex::new(None),
             server_client: OnceLock::new(),
             spill_store: Arc::default(),
@@ -241,7 +244,8 @@ impl FileSystem {
     }
 
     /// Reports the losses that [`sync_inode`](Self::sync_inode) would report, without a commit.
-    pub fn report_earlier_losses(&self, inode: InodeNumber) -> Result<()> {
+    pub async fn report_earlier_losses(&self, inode: InodeNumber) -> Result<()> {
+        self.shared.client.wait_for_replay().await?;
         self.shared.losses.report_loss(self.caller, Some(inode))
     }
 
@@ -307,6 +311,7 @@ impl FileSystem {
     ) -> Result<T> {
         let mut checked_body = |operation: &mut Operation<'_>| {
             self.shared.refusals.check_uid(self.caller.uid)?;
+            operation.set_uid(self.caller.uid);
             Ok((body(operation)?, operation.get_transaction()))
         };
         let mut result = self.run(&mut checked_body).await;
@@ -371,8 +376,20 @@ impl ClientListener for Shared {
 
     fn handle_fence(&self) {
         self.fence_count.fetch_add(1, Ordering::Release);
-        self.refusals.refuse_uids(self.losses.list_uids_with_losses(), RefusalReason::LostOperation);
         self.fenced_opens.record_fence(&self.client);
+    }
+
+    fn handle_replay(&self, report: &logmerge_client::ReplayReport) {
+        self.apply_replay_report(report, self.fence_count.load(Ordering::Acquire));
+    }
+
+    fn repeat_append(
+        &self,
+        operation: &mut Operation<'_>,
+        inode: InodeNumber,
+        data: bytes::Bytes,
+    ) -> Option<()> {
+        crate::replays::repeat_append(operation, inode, data).ok()
     }
 
     fn handle_lost_locks(&self, locks: &[AdvisoryLock]) {

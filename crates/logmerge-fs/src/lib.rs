@@ -45,6 +45,7 @@ mod refusals;
 mod remove;
 mod rename;
 mod repair;
+mod replays;
 mod spill_log;
 mod types;
 mod walks;

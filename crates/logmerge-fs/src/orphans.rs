@@ -4,6 +4,7 @@
 //! clients may reclaim one inode at once and each chunk is still freed once. The orphan item is written in the
 //! operation that creates the obligation, so the sweeper finishes whatever a crashed client leaves.
 
+use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use logmerge_client::{Client, LockMode, Operation, run_in_background};
@@ -11,6 +12,7 @@ use logmerge_format::{InodeNumber, InodeValue, KeyKind, KeyRange};
 use logmerge_runtime::HashSet;
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inode::Inode;
@@ -19,6 +21,8 @@ use crate::{FileSystem, FileType, Result};
 /// Closed orphans that wait for deletion. Any beyond these are left to the sweeper.
 const MAX_QUEUED_ORPHANS: usize = 1 << 16;
 const SWEEP_BATCH_COUNT: usize = 1024;
+/// A sweep ends after it has waited this part of a lease for a lock.
+const LONG_WAIT_DIVISOR: u32 = 100;
 
 /// What an operation left to do for an inode.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -73,6 +77,7 @@ impl Inode {
 /// Runs batches until `number` has no chunks left to delete.
 pub(crate) async fn reclaim_inode(client: &Client, number: InodeNumber) -> Result<Cleanup> {
     let reclaim_batch = |operation: &mut Operation<'_>| -> Result<Cleanup> {
+        operation.declare_internal();
         operation.use_delete_credit();
         let Some(mut inode) = Inode::find(operation, number, LockMode::Exclusive)? else {
             return Ok(Cleanup::None);
@@ -99,12 +104,27 @@ async fn reclaim_or_postpone(client: &Client, inode: InodeNumber) -> Cleanup {
 }
 
 /// The holder of a lock reports its opens only when that is revoked. It can keep its caches if only a shared lock is requested.
-async fn reclaim_unless_open(client: &Client, inode: InodeNumber) -> Result<()> {
-    client.run(|operation| Inode::find(operation, inode, LockMode::Shared).map(drop)).await?;
-    if client.check_open_elsewhere(inode).await? {
-        return Ok(());
+///
+/// Ends the sweep after a long wait for that lock. Its holder may have been fenced, and the leader then decides when to sweep again.
+async fn reclaim_unless_open(client: &Client, inode: InodeNumber) -> Result<ControlFlow<()>> {
+    let start_time = Instant::now();
+    lock_inode(client, inode).await?;
+    if start_time.elapsed() > client.transport().environment().settings.lease / LONG_WAIT_DIVISOR {
+        return Ok(ControlFlow::Break(()));
     }
-    reclaim_inode(client, inode).await.map(drop)
+    if !client.check_open_elsewhere(inode).await? {
+        let _ = reclaim_inode(client, inode).await?;
+    }
+    Ok(ControlFlow::Continue(()))
+}
+
+/// Takes the shared lock of `inode`, for no program.
+pub(crate) async fn lock_inode(client: &Client, inode: InodeNumber) -> Result<()> {
+    let lock = |operation: &mut Operation<'_>| {
+        operation.declare_internal();
+        Inode::find(operation, inode, LockMode::Shared).map(drop)
+    };
+    client.run(lock).await
 }
 
 pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
@@ -120,7 +140,10 @@ pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
                 && !client.check_open_elsewhere(inode).await?
             {
                 // One unreadable orphan must not keep the later ones from being deleted.
-                result = result.and(reclaim_unless_open(client, inode).await);
+                match reclaim_unless_open(client, inode).await {
+                    Ok(ControlFlow::Break(())) => return result,
+                    other => result = result.and(other.map(drop)),
+                }
             }
         }
         if items.len() < SWEEP_BATCH_COUNT {

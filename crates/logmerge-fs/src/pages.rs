@@ -247,7 +247,7 @@ impl File {
         let (shared, inode) = (&self.description.shared, self.inode());
         let mut table = shared.page_writers.table.lock();
         let mut writers = Vec::from_iter(table.iter_writers(inode, fence_count));
-        if fence_count == self.to_file_system().fence_count() {
+        if self.has_valid_pages(fence_count) {
             writers.iter().for_each(|writer| writer.status.record_writeback_error(error.clone()));
             // The pages are about to revert, and a program that uses them as shared memory checks neither `msync` nor `close`.
             // File locks indicate such a program. Any other may go on to `msync`, and get the error there instead of `SIGBUS`.
@@ -279,12 +279,19 @@ impl File {
         result
     }
 
+    /// Whether the pages that were read at `fence_count` are not older than the file.
+    fn has_valid_pages(&self, fence_count: u64) -> bool {
+        let current_count = self.to_file_system().fence_count();
+        self.description.shared.surviving_pages.are_valid(self.inode(), fence_count, current_count)
+    }
+
     /// Fails if `mode` is a writeback that a fence has invalidated, or that may be a refused change.
     pub(crate) fn check_writeback(&self, mode: WriteMode) -> Result<()> {
         let WriteMode::Writeback { fence_count, .. } = mode else { return Ok(()) };
         let shared = &self.description.shared;
-        if fence_count == self.to_file_system().fence_count()
-            && (fence_count == 0 || !shared.page_writers.has_only_failed_writers(self.inode()))
+        if self.has_valid_pages(fence_count)
+            && (self.to_file_system().fence_count() == 0
+                || !shared.page_writers.has_only_failed_writers(self.inode()))
         {
             return shared.page_writers.check_no_refusal(self.inode(), &shared.refusals);
         }

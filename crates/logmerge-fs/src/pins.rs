@@ -54,8 +54,7 @@ impl FencedOpens {
     pub async fn relock_inodes(&self, client: &Client, mut reported_inodes: BTreeSet<InodeNumber>) {
         reported_inodes.retain(|inode| self.0.lock().remove(inode));
         let lock_inode = |inode| async move {
-            if let Err(error) = client.run(|operation| Inode::find(operation, inode, LockMode::Shared)).await
-            {
+            if let Err(error) = crate::orphans::lock_inode(client, inode).await {
                 tracing::debug!(%inode, %error, "locking an open inode after a fence failed");
             }
         };

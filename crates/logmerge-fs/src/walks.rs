@@ -94,8 +94,11 @@ impl Inode {
         operation: &mut Operation<'_>,
         locks_time: bool,
     ) -> Result<Option<Attributes>> {
-        let is_readable =
-            !self.is_directory() || locks_time || operation.is_directory_time_readable(self.number);
-        is_readable.then(|| self.read_attributes(operation)).transpose()
+        if !self.is_directory() || locks_time {
+            return self.read_attributes(operation).map(Some);
+        } else if !operation.is_directory_time_readable(self.number) {
+            return Ok(None);
+        }
+        Ok(Some(self.to_complete_attributes(operation.get_walked_directory_time(self.number)?)))
     }
 }

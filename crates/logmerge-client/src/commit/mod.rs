@@ -63,6 +63,11 @@ impl State {
 
     /// Returns a handle that is committed once every completed operation is.
     pub fn start_commit(&mut self) -> TransactionHandle {
+        self.process.replay_gate.get_last_transaction().unwrap_or_else(|| self.start_own_commit())
+    }
+
+    /// Like `start_commit`, for the operations of the current client id.
+    pub fn start_own_commit(&mut self) -> TransactionHandle {
         self.request_commit();
         match self.items.frozen.back() {
             _ if self.items.open.first_write_time.is_some() => self.items.open.handle.clone(),
@@ -265,7 +270,10 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
             let remaining = deadline.map(|deadline| deadline.saturating_sub(state.get_monotonic_time()));
             if let Some(remaining) = remaining {
                 state.prefetch_segments();
-                if remaining.is_zero() || state.items.open.is_commit_requested {
+                if remaining.is_zero()
+                    || state.items.open.is_commit_requested
+                    || state.items.open.is_full(shared.settings())
+                {
                     match state.freeze_transaction() {
                         Some(transaction) => return transaction,
                         None => continue,

@@ -14,6 +14,7 @@ use super::splice::{create_zeros, needs_rewrite, rewrite_chunk, splice_extent};
 use crate::items::{Change, Value};
 use crate::keys::parse_item_key;
 use crate::operations::loader::Load;
+use crate::replay::Step;
 use crate::{Blocked, Operation};
 
 const CHUNK_SIZE: u64 = CHUNK_BYTES as u64;
@@ -108,7 +109,7 @@ impl Operation<'_> {
         extent: Extent,
         end_offset: usize,
     ) -> Result<usize, Blocked> {
-        assert!(!matches!(extent, Extent::Block(..)), "only a commit adds a block (key={key})");
+        self.trace.add_splice(&key, offset, &extent, end_offset);
         let old_chunk = self.lock_chunk(&key)?.unwrap_or_default();
         let mut chunk = splice_extent(&old_chunk, offset, extent, end_offset);
         let length = chunk.length_bytes();
@@ -131,6 +132,7 @@ impl Operation<'_> {
     /// Deletes the chunk `key`, which references no block, without reading it.
     pub fn delete_inline_chunk(&mut self, key: Key) -> Result<(), Blocked> {
         self.lock_key(&key, LockMode::Exclusive)?;
+        self.trace.add_step(Step::Delete(key.clone()));
         self.buffer_change(key, Change::default());
         Ok(())
     }

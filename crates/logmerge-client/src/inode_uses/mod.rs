@@ -7,6 +7,7 @@
 
 mod changes;
 mod move_locks;
+mod repeated_changes;
 mod table;
 
 use std::collections::BTreeSet;
@@ -21,6 +22,7 @@ pub(crate) use self::changes::run_inode_events;
 use self::changes::{Changes, RecheckCause};
 pub use self::move_locks::MoveLock;
 use self::move_locks::MoveLocks;
+pub(crate) use self::repeated_changes::RepeatedChanges;
 use self::table::SharedUseTable;
 pub use self::table::{InodeUse, MAX_REPORTED_USES};
 use crate::state::State;

@@ -129,7 +129,7 @@ pub struct MoveLock {
 impl Client {
     /// The lock has no directory yet.
     pub fn create_move_lock(&self) -> MoveLock {
-        MoveLock::new(&self.shared, LocalPhase::Moving)
+        MoveLock::for_move(&self.shared)
     }
 
     /// Requests the lock of those `directories` that another client may have seen, if any, and does not wait for it.
@@ -190,6 +190,10 @@ impl Operation<'_> {
 }
 
 impl MoveLock {
+    pub(super) fn for_move(shared: &Arc<Shared>) -> Self {
+        Self::new(shared, LocalPhase::Moving)
+    }
+
     fn new(shared: &Arc<Shared>, phase: LocalPhase) -> Self {
         let mut state = shared.state.lock();
         let (clock_time, locks) = (state.read_clock(), &mut state.inode_uses.move_locks);

@@ -3,15 +3,26 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
+use bytes::Bytes;
 use crossbeam_utils::CachePadded;
-use logmerge_format::{InodeNumber, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::keys::Sharding;
+use crate::keys::{Sharding, parse_item_key};
+use crate::replay::Fingerprint;
 
 const OPEN_INODE_SHARD_COUNT: usize = 32;
+
+/// What the listener may be answering from. It outlasts `OpenInode::cached_mode` until the invalidation has finished.
+#[derive(Clone, Copy)]
+pub(crate) struct ListenerCopy {
+    pub mode: LockMode,
+    /// Of the current inode item.
+    pub fingerprint: Fingerprint,
+}
 
 #[derive(Default)]
 struct OpenInode {
@@ -20,12 +31,15 @@ struct OpenInode {
     is_reported: bool,
     /// The lock on which the listener's cache relies.
     cached_mode: Option<LockMode>,
+    copy: Option<ListenerCopy>,
 }
 
 /// Invariant: the client holds the lock of each open inode, or has reported the inode to the shard.
 pub(crate) struct OpenInodes {
     sharding: Sharding,
     shards: Box<[CachePadded<Mutex<OpenInodeShard>>]>,
+    /// Saves a client without a kernel the search for a copy at each write.
+    has_had_copies: AtomicBool,
 }
 
 type OpenInodeShard = BTreeMap<InodeNumber, OpenInode>;
@@ -35,7 +49,7 @@ const ALL_INODES: RangeInclusive<InodeNumber> = InodeNumber(0)..=InodeNumber(u64
 impl Default for OpenInodes {
     fn default() -> Self {
         let sharding = Sharding::new(OPEN_INODE_SHARD_COUNT);
-        Self { sharding, shards: sharding.create_shards() }
+        Self { sharding, shards: sharding.create_shards(), has_had_copies: false.into() }
     }
 }
 
@@ -72,20 +86,22 @@ impl OpenInodes {
         self.lock_shard(inode).entry(inode).or_default().open_count += 1;
     }
 
-    /// Like `close_inode`, but has no effect and returns `false` if the shard must be told.
-    pub fn try_close_locally(&self, inode: InodeNumber) -> bool {
+    /// Like `close_inode`, but has no effect and returns `false` if the shard must be told. The last close passes the listener's copy
+    /// to `end_copy`.
+    pub fn try_close_locally(&self, inode: InodeNumber, end_copy: impl FnOnce(ListenerCopy)) -> bool {
         match self.lock_shard(inode).entry(inode) {
             Entry::Occupied(mut entry) if entry.get().open_count > 1 => entry.get_mut().open_count -= 1,
             Entry::Occupied(entry) if entry.get().is_reported => return false,
-            Entry::Occupied(entry) => drop(entry.remove_entry()),
+            Entry::Occupied(entry) => entry.remove().copy.map_or((), end_copy),
             Entry::Vacant(_) => {}
         }
         true
     }
 
     /// Returns whether the shard must be told.
-    pub fn close_inode(&mut self, inode: InodeNumber) -> bool {
-        !self.try_close_locally(inode) && self.lock_shard(inode).remove(&inode).is_some()
+    pub fn close_inode(&self, inode: InodeNumber, end_copy: impl Fn(ListenerCopy)) -> bool {
+        !self.try_close_locally(inode, &end_copy)
+            && self.lock_shard(inode).remove(&inode).map(|open| open.copy.map(end_copy)).is_some()
     }
 
     pub fn contains(&self, inode: InodeNumber) -> bool {
@@ -104,10 +120,41 @@ impl OpenInodes {
             .flat_map(|(first, last)| self.select_inodes(first..=last, |_| true))
     }
 
-    pub fn mark_cached(&self, inode: InodeNumber, mode: LockMode) {
+    pub fn mark_cached(&self, inode: InodeNumber, mode: LockMode, fingerprint: Fingerprint) {
+        if !self.has_had_copies.load(Relaxed) {
+            self.has_had_copies.store(true, Relaxed);
+        }
         self.access_inode(inode, |open| {
-            open.cached_mode = Some(open.cached_mode.map_or(mode, |old| old.union(mode)))
+            let mode = open.cached_mode.map_or(mode, |old| old.union(mode));
+            (open.cached_mode, open.copy) = (Some(mode), Some(ListenerCopy { mode, fingerprint }));
         });
+    }
+
+    /// Call it for each item that an operation puts.
+    pub fn update_cached_fingerprint(&self, key: &Key, value: &Bytes) {
+        if key.kind() == Some(KeyKind::Inode) && self.has_had_copies.load(Relaxed) {
+            self.access_inode(parse_item_key(key).inode, |open| {
+                if let Some(copy) = &mut open.copy {
+                    copy.fingerprint = Fingerprint::for_item(key, Some(value));
+                }
+            });
+        }
+    }
+
+    /// Call it after the last running invalidation of `inode`. Returns the copy if nothing remains of it.
+    pub fn restrict_copy(&self, inode: InodeNumber) -> Option<ListenerCopy> {
+        self.access_inode(inode, |open| {
+            let copy = open.copy.take()?;
+            open.copy = open.cached_mode.map(|mode| ListenerCopy { mode, ..copy });
+            open.copy.is_none().then_some(copy)
+        })?
+    }
+
+    pub fn take_copies(&mut self) -> Vec<(InodeNumber, ListenerCopy)> {
+        let inodes = self.select_inodes(ALL_INODES, |open| open.copy.is_some()).into_iter();
+        inodes
+            .filter_map(|inode| Some((inode, self.access_inode(inode, |open| open.copy.take())??)))
+            .collect()
     }
 
     /// Returns the inodes of the lock range `range` that are cached under more than `retained`, and lowers their marks.

@@ -161,6 +161,20 @@ impl Items {
         })
     }
 
+    /// Also while the state is shared.
+    pub fn has_uncommitted_operations(&self) -> bool {
+        self.open.first_write_time.is_some() || !self.frozen.is_empty() || self.open_growth.has_writes()
+    }
+
+    /// Oldest first.
+    pub fn iter_transactions(&self) -> impl Iterator<Item = &OpenTransaction> {
+        self.frozen.iter().map(|frozen| &frozen.contents).chain([&self.open])
+    }
+
+    pub fn mark_transactions_lost(&self) {
+        self.iter_transactions().for_each(|transaction| transaction.handle.set_outcome(None));
+    }
+
     pub fn has_open_change(&self, key: &Key) -> bool {
         self.get_shard(key).open.contains_key(key)
     }
@@ -254,6 +268,9 @@ impl Items {
                 let (sequence, _) = self.shards[shard_index].get_mut().frozen.remove(0);
                 assert_eq!(sequence, transaction.sequence, "commits must finish in order");
             }
+        }
+        if !self.has_uncommitted_operations() {
+            self.open.log = Default::default();
         }
     }
 

@@ -12,6 +12,7 @@ use tokio::sync::SetOnce;
 
 use super::change::{Change, Changes};
 use crate::ClientError;
+use crate::replay::OperationLog;
 
 /// Memory of a change beyond its key and value bytes, in a map whose nodes are half full.
 const CHANGE_OVERHEAD_BYTES: u64 = 2 * size_of::<(Key, Change)>() as u64;
@@ -25,7 +26,7 @@ const MAX_ENTRIES_PER_CHANGE: usize = 32;
 pub enum TransactionStatus {
     Pending,
     Committed(Sequence),
-    /// The client was fenced first.
+    /// The client was fenced first, and has not repeated all of its operations.
     Lost,
 }
 
@@ -78,6 +79,7 @@ pub(crate) struct OpenTransaction {
     /// Set by the first write, even if later writes cancel it.
     pub first_write_time: Option<Duration>,
     pub is_commit_requested: bool,
+    pub log: OperationLog,
 }
 
 impl OpenTransaction {
@@ -86,7 +88,9 @@ impl OpenTransaction {
     }
 
     pub fn is_full(&self, settings: &Settings) -> bool {
-        self.compute_size_bytes() > settings.dirty_limit.as_u64() || !self.fits_commit_record(0)
+        self.compute_size_bytes() > settings.dirty_limit.as_u64()
+            || !self.fits_commit_record(0)
+            || self.first_write_time.is_some() && self.log.is_full(settings)
     }
 
     /// Whether `MAX_RECORD_ENTRIES` holds after `added_change_count` more changes, which may each release a whole chunk.
@@ -152,6 +156,10 @@ impl SharedGrowth {
             *amount += if *amount == 0 { total.load(Relaxed) } else { total.fetch_add(*amount, Relaxed) };
         }
         growth
+    }
+
+    pub fn has_writes(&self) -> bool {
+        self.first_write_time.get().is_some()
     }
 
     /// Returns whether this is the first write since the last exclusive access.

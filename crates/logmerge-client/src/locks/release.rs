@@ -86,12 +86,17 @@ impl State {
 
     /// Every revocation of an inode waits for its invalidation, whichever of them started it.
     pub(super) fn is_invalidating(&self, range: &KeyRange) -> bool {
-        self.process.invalidations.overlaps(range)
+        self.process.invalidations.overlaps(range) && !self.process.replay_gate.ignores_invalidations()
     }
 
     /// Resumes the revocations that wait for an invalidation which has finished.
     pub fn finish_invalidation(&mut self, inodes: &[InodeNumber]) {
         self.process.invalidations.remove_inodes(inodes);
+        for &inode in inodes.iter().filter(|inode| !self.process.invalidations.contains(**inode)) {
+            if let Some(copy) = self.process.open_inodes.restrict_copy(inode) {
+                self.log_end_of_caching(inode, copy.fingerprint);
+            }
+        }
         self.signals.state_changed.notify_waiters();
         self.answer_revocations();
     }
@@ -287,6 +292,7 @@ impl State {
         );
         for (range, retained) in ranges {
             self.locks.restrict_locks(&range, retained);
+            self.process.replay_gate.record_release(&range, retained);
             if !is_permitted(LockMode::Shared, retained) {
                 self.items.discard_range(&range);
             }

@@ -30,6 +30,7 @@ impl Operation<'_> {
         let size_bytes = items.open.compute_size_bytes().saturating_add_signed(total.compute_size_bytes());
         let is_reserved = matches!(self.state, StateAccess::Exclusive(_))
             || size_bytes <= self.shared.settings().dirty_limit.as_u64()
+                && !items.open.log.is_full(self.shared.settings())
                 && items.open.fits_commit_record(total.change_count)
                 && credit.is_ample(cost, total.credit);
         if !is_reserved {
@@ -49,8 +50,9 @@ impl Operation<'_> {
         self.inode_indexes.clear();
         self.opened_inodes.iter().for_each(|inode| self.state.process.open_inodes.open_inode(*inode));
         if self.writes.is_empty() {
-            return;
+            return self.log_answers(time);
         }
+        self.log_change();
         let state = &*self.state;
         let (settings, tick, mut growth) =
             (self.shared.settings(), state.process.tick(), self.compute_reservation(-1, cost));

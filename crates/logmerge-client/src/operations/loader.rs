@@ -83,7 +83,11 @@ impl Client {
     pub async fn read_without_revoking(&self, key: &Key) -> Result<Option<Bytes>, ClientError> {
         let (shared, range) = (&self.shared, get_required_range(key));
         if shared.state.lock().locks.is_held(&range, LockMode::Shared) {
-            return self.run(|operation| Ok(operation.get(key, LockMode::Shared)?)).await;
+            let read = |operation: &mut crate::Operation<'_>| {
+                operation.declare_internal();
+                Ok(operation.get(key, LockMode::Shared)?)
+            };
+            return self.run(read).await;
         }
         let mut retries = ReadRetries::default();
         loop {

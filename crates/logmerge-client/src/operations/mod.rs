@@ -29,6 +29,7 @@ use crate::items::{
 use crate::keys::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
 use crate::operations::loader::Load;
 use crate::operations::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
+use crate::replay::{Step, Trace};
 use crate::state::State;
 use crate::{Blocked, TransactionHandle, ViewReader};
 
@@ -71,6 +72,7 @@ pub struct Operation<'a> {
     pub(crate) has_missed: bool,
     pub(crate) misses: Misses,
     pub(crate) writes: Changes,
+    pub(crate) trace: Trace,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     /// From `FreeInodes::take_index`.
     inode_indexes: SmallVec<[usize; 1]>,
@@ -111,6 +113,7 @@ impl Operation<'_> {
             .inspect_err(|_| self.read_siblings_ahead(key, false))?
             .map(|value| value.bytes);
         self.state.lock_usage.misses.record_read(key, mode, value.as_deref());
+        self.trace.add_read(key, mode, value.as_ref());
         Ok(value)
     }
 
@@ -122,7 +125,11 @@ impl Operation<'_> {
         limit: usize,
     ) -> Result<Vec<(Key, Bytes)>, Blocked> {
         assert_plain_key(&range.start);
-        Ok(self.scan_values(range, mode, limit)?.into_iter().map(|(key, value)| (key, value.bytes)).collect())
+        let items = Vec::from_iter(
+            self.scan_values(range, mode, limit)?.into_iter().map(|(key, value)| (key, value.bytes)),
+        );
+        self.trace.add_scan(range, mode, limit, &items);
+        Ok(items)
     }
 
     /// Not for directory times or chunks.
@@ -130,6 +137,7 @@ impl Operation<'_> {
         assert_plain_key(&key);
         assert!(value.len() <= MAX_VALUE_BYTES, "value is too long (key={key}, length={})", value.len());
         self.lock_key(&key, LockMode::Exclusive)?;
+        self.trace.add_step(Step::Put(key.clone(), value.clone()));
         self.buffer_write(key, Some(value), None);
         Ok(())
     }
@@ -142,6 +150,7 @@ impl Operation<'_> {
             Some(KeyKind::Data) => drop(self.lock_chunk(&key)?),
             _ => self.lock_key(&key, LockMode::Exclusive)?,
         }
+        self.trace.add_step(Step::Delete(key.clone()));
         self.buffer_write(key, None, ctime);
         Ok(())
     }
@@ -151,6 +160,7 @@ impl Operation<'_> {
         let key = Key::for_directory_time(directory);
         self.lock_key(&key, LockMode::ConcurrentWrite)?;
         let ctime = self.read_clock();
+        self.trace.add_step(Step::TouchDirectory(directory));
         self.buffer_write(key, Some(DirectoryTimeValue { ctime, mtime: ctime.into() }.encode()), Some(ctime));
         Ok(())
     }
@@ -159,12 +169,27 @@ impl Operation<'_> {
     pub fn set_directory_mtime(&mut self, directory: InodeNumber, mtime: Timestamp) -> Result<(), Blocked> {
         let key = Key::for_directory_time(directory);
         let ctime = self.choose_superseding_ctime(&key)?;
+        self.trace.add_step(Step::SetDirectoryMtime(directory, mtime));
         self.buffer_write(key, Some(DirectoryTimeValue { ctime, mtime }.encode()), Some(ctime));
         Ok(())
     }
 
     /// Of a directory with several writers, returns the newest time that is committed or written by this client.
     pub fn get_directory_time(
+        &mut self,
+        directory: InodeNumber,
+    ) -> Result<Option<DirectoryTimeValue>, Blocked> {
+        let time = self.get_walked_directory_time(directory)?;
+        let has_several_writers =
+            self.context.as_ref().is_some_and(|context| context.unlocked_times.contains_key(&directory));
+        if !has_several_writers {
+            self.trace.add_directory_time(directory, time);
+        }
+        Ok(time)
+    }
+
+    /// Like `get_directory_time`, for a time that no program learns. A replay does not compare it.
+    pub fn get_walked_directory_time(
         &mut self,
         directory: InodeNumber,
     ) -> Result<Option<DirectoryTimeValue>, Blocked> {
@@ -241,12 +266,16 @@ impl Operation<'_> {
         {
             return Err(self.request_load(|_| Load::OpenElsewhere(inode)));
         }
+        if !is_reported {
+            self.trace.add_step(Step::CheckClosed(inode));
+        }
         Ok(is_reported)
     }
 
     /// Charges the operation to the credit that is granted on a full file system.
     pub fn use_delete_credit(&mut self) {
         if !std::mem::replace(&mut self.uses_delete_credit, true) {
+            self.trace.add_step(Step::UseDeleteCredit);
             self.writes.values_mut().for_each(|change| change.uses_delete_credit = true);
         }
     }
@@ -277,6 +306,7 @@ impl<'a> Operation<'a> {
             has_missed: false,
             misses: Misses::default(),
             writes: Changes::new(),
+            trace: Trace::default(),
             opened_inodes: SmallVec::new(),
             inode_indexes: SmallVec::new(),
             has_grown_cache: false,

@@ -35,7 +35,7 @@ impl Shared {
         mut has_missed: bool,
     ) -> ParallelOutcome {
         let state = self.state.read();
-        if state.process.lifecycle() != Lifecycle::Running {
+        if state.process.lifecycle() != Lifecycle::Running || state.process.replay_gate.is_closed() {
             return ParallelOutcome::NeedsContext;
         }
         let mut access = StateAccess::Shared(&state, ShardLocks::new(&state.items));

@@ -99,6 +99,8 @@ pub(crate) struct Runner<'a> {
     read_retries: ReadRetries,
     blocks: LoadedBlocks,
     unpinned_round_count: usize,
+    /// The operation passes the [`ReplayGate`](crate::replay::ReplayGate), and also runs while the client is closing.
+    is_replay: bool,
 }
 
 impl<'a> Runner<'a> {
@@ -109,13 +111,20 @@ impl<'a> Runner<'a> {
             read_retries: ReadRetries::default(),
             blocks: LoadedBlocks::default(),
             unpinned_round_count: 0,
+            is_replay: false,
         }
+    }
+
+    pub fn for_replay(shared: &'a Shared) -> Self {
+        let mut runner = Self::new(shared);
+        runner.is_replay = true;
+        runner
     }
 
     /// Returns `None` if the operation has finished, with the result of the last call of `body`.
     pub fn attempt_operation(&mut self, body: &mut Body<'_>) -> Result<Option<Wait<'a>>, ClientError> {
         let outcome = match self.operation_id {
-            None if self.unpinned_round_count < MAX_UNPINNED_ROUNDS => {
+            None if self.unpinned_round_count < MAX_UNPINNED_ROUNDS && !self.is_replay => {
                 self.shared.attempt_in_parallel(body, &self.blocks, self.unpinned_round_count > 0)
             }
             _ => ParallelOutcome::NeedsContext,
@@ -127,8 +136,12 @@ impl<'a> Runner<'a> {
         }
         self.shared.metrics.exclusive_calls.inc();
         let state = &mut *self.shared.state.lock();
-        if state.process.lifecycle() != Lifecycle::Running {
-            return Err(ClientError::Closed);
+        if !self.is_replay {
+            if state.process.lifecycle() != Lifecycle::Running {
+                return Err(ClientError::Closed);
+            } else if state.process.replay_gate.is_closed() {
+                return Ok(Some(Wait::StateChange(self.shared.signals.state_changed.notified())));
+            }
         }
         let start_tick = state.advance_tick();
         if let ParallelOutcome::NeedsExclusiveState { has_missed } = outcome {
@@ -268,7 +281,7 @@ impl<'a> Runner<'a> {
             Wait::Grant(granted) => drop(granted.await),
             Wait::Credit(refusal) => match (refusal.await, self.shared.options.backlog_policy) {
                 (Ok(CreditRefusal::NoSpace), _) => return Err(ClientError::NoSpace),
-                (Ok(CreditRefusal::BacklogFull), BacklogPolicy::Fail) => {
+                (Ok(CreditRefusal::BacklogFull), BacklogPolicy::Fail) if !self.is_replay => {
                     return Err(ClientError::BacklogFull);
                 }
                 _ => {}
@@ -333,6 +346,8 @@ impl Operation<'_> {
                 return Err(Blocker::SharedState);
             }
             self.apply_effects(cost, time);
+        } else {
+            self.log_answers(time);
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{Key, KeyRange};
+use logmerge_format::{ClientId, Key, KeyRange};
 use logmerge_rpc::messages::{LockMode, View};
 
 use crate::items::ViewSlot;
@@ -35,6 +35,8 @@ pub struct EntryBatch {
 /// What one listing keeps between its batches.
 #[derive(Clone, Default)]
 pub struct ListingState {
+    /// A fence ends the validity of the other fields.
+    client_id: Option<ClientId>,
     /// The names whose lock the client has held at one moment of the listing.
     locked_names: Option<KeyRange>,
     /// Of `locked_names`, from after that moment. Has the tick before its request.
@@ -56,6 +58,17 @@ enum Scan {
 }
 
 impl Operation<'_> {
+    /// Logs a batch from a snapshot of `range` as an answer. Returns `false` if `client_id`, which took it, has been fenced.
+    fn log_batch(&mut self, range: &KeyRange, batch: &EntryBatch, client_id: Option<ClientId>) -> bool {
+        let is_current = self.state.client_id == client_id;
+        if is_current && self.state.needs_answer_log() {
+            let range =
+                KeyRange::new(range.start.clone(), batch.next_key.as_ref().unwrap_or(&range.end).clone());
+            self.trace.add_scan(&range, LockMode::Shared, batch.items.len() + 1, &batch.items);
+        }
+        is_current
+    }
+
     fn take_snapshot(
         &mut self,
         range: &KeyRange,
@@ -74,7 +87,8 @@ impl Operation<'_> {
         limit: usize,
         listing: &ListingState,
     ) -> Result<Scan, Blocked> {
-        if listing.locked_names.as_ref().is_some_and(|names| names.contains_range(range))
+        if listing.client_id == self.state.client_id
+            && listing.locked_names.as_ref().is_some_and(|names| names.contains_range(range))
             && (!self.state.locks.is_held(range, LockMode::Shared)
                 || self.state.find_blocking_revocation(range, LockMode::Shared).is_some())
         {
@@ -84,7 +98,9 @@ impl Operation<'_> {
         self.lock_range(range.clone(), LockMode::Shared)?;
         let tick = self.state.process.tick();
         if let Ok(items) = self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick) {
-            return Ok(Scan::Items(items.into_iter().map(|(key, value)| (key, value.bytes)).collect()));
+            let items = Vec::from_iter(items.into_iter().map(|(key, value)| (key, value.bytes)));
+            self.trace.add_scan(range, LockMode::Shared, limit, &items);
+            return Ok(Scan::Items(items));
         }
         let slot = self.get_exclusive_state()?.get_view_slot(range);
         if let Some(view) = slot.view.get().cloned() {
@@ -127,12 +143,15 @@ impl Client {
                         .misses
                         .record_listing(parse_item_key(&range.start).inode, entry_count);
                 }
-                Ok::<_, E>(scan?)
+                Ok::<_, E>((scan?, operation.state.client_id))
             });
-            let scan = scan.await?;
-            let locked_names = listing.locked_names.clone().filter(|names| names.contains_range(range));
+            let (scan, client_id) = scan.await?;
+            let locked_names = listing
+                .locked_names
+                .clone()
+                .filter(|names| names.contains_range(range) && listing.client_id == client_id);
             let locked_names = locked_names.unwrap_or_else(|| {
-                *listing = ListingState { locked_names: Some(range.clone()), view: None };
+                *listing = ListingState { client_id, locked_names: Some(range.clone()), view: None };
                 range.clone()
             });
             let snapshot = match scan {
@@ -152,7 +171,14 @@ impl Client {
                 }
             };
             match Box::pin(self.shared.read_range(&view, &snapshot.range, MAX_SNAPSHOT_ITEMS)).await {
-                Ok(items) => return Ok(self.finish_snapshot(snapshot, items, &range.end)),
+                Ok(items) => {
+                    let batch = self.finish_snapshot(snapshot, items, &range.end);
+                    if self.run(|operation| Ok::<_, E>(operation.log_batch(range, &batch, client_id))).await?
+                    {
+                        return Ok(batch);
+                    }
+                    continue;
+                }
                 Err(error) => retries.wait_for_retry(&self.shared, error).await?,
             }
             // A merge may have freed the view's blocks.

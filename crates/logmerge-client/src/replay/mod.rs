@@ -1,5 +1,426 @@
-//! Repeats the uncommitted operations after a fence.
+//! Repeats the uncommitted operations after a fence, before any other operation runs.
+//!
+//! From its first uncommitted operation on, a client logs every operation that it completes, those that only read included. A
+//! replay runs them again in order, under new locks, and compares each read with the logged one. If all are equal, the replay is
+//! **clean**: a client that had been slow instead of fenced would have given the same answers, so programs notice nothing.
+//!
+//! 1. Only a prefix of the changes is repeated, since any other subset can publish a marker without its data. It ends at the
+//!    first change whose reads differ, or whose uid has lost a file lock.
+//! 2. After an answer that differs, every later change may rest on it. The prefix then ends at the first that removes or
+//!    overwrites committed data.
+//! 3. An answer is compared after the changes that preceded it have been repeated. Comparing it earlier would let another client
+//!    change it and miss those changes.
+//! 4. A record is repeated only if its transaction is known not to have committed. A fence during the replay resumes it after
+//!    its last committed record.
 
+mod cached_files;
+mod gate;
+mod log;
+mod recording;
+mod repetition;
 mod report;
+mod steps;
 
-pub use report::{DroppedOperation, RefusalReason, ReplayReport};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use logmerge_format::{InodeNumber, Key, KeyKind};
+use logmerge_rpc::messages::LockMode;
+use logmerge_runtime::HashSet;
+
+use self::cached_files::CachedFiles;
+pub(crate) use self::gate::ReplayGate;
+pub(crate) use self::log::OperationLog;
+use self::log::Record;
+pub(crate) use self::recording::Trace;
+use self::repetition::{Conflict, Effects, Repetition, declare_step};
+pub use self::report::{DroppedOperation, RefusalReason, ReplayReport};
+use self::steps::Role;
+pub(crate) use self::steps::{Fingerprint, Step};
+use crate::client::Shared;
+use crate::inode_uses::RepeatedChanges;
+use crate::items::Items;
+use crate::keys::parse_item_key;
+use crate::operations::runner::Runner;
+use crate::state::State;
+use crate::{ClientError, Operation, TransactionHandle, TransactionStatus};
+
+/// A blocked repetition also obtains the locks and items of this many later steps, which saves their round trips.
+const PREFETCH_STEP_COUNT: usize = 1024;
+/// The task also renews the lease, and yields after this many records.
+const YIELD_RECORD_COUNT: usize = 64;
+/// The cached files that one operation compares.
+const CHECK_BATCH_COUNT: usize = 256;
+
+/// A replay can itself cause a fence, as with a commit that misses its deadline. After this many it drops its operations.
+const MAX_ATTEMPT_COUNT: u32 = 8;
+
+/// What a record may do.
+#[derive(Clone, Copy, PartialEq)]
+enum Permission {
+    AnyChange,
+    NoDestruction,
+}
+
+#[derive(PartialEq)]
+enum Progress {
+    Continue,
+    Stop,
+}
+
+/// Dropping it marks the transactions that it has not committed as lost.
+pub(crate) struct Replay {
+    records: Vec<Record>,
+    /// The fenced transactions, each with the index after its last change.
+    transactions: Vec<(TransactionHandle, usize)>,
+    /// The records before it have been repeated or skipped.
+    next_index: usize,
+    /// The transactions of the current client id, each with the index of its first record.
+    new_transactions: Vec<(TransactionHandle, usize)>,
+    has_changed_answer: bool,
+    is_forbidden: bool,
+    /// The fences during the replay.
+    attempt_count: u32,
+    /// See [`Repetition`].
+    created_keys: HashSet<Key>,
+    /// The files that may have modified pages, with their inode items at the fence.
+    writable_files: Vec<(InodeNumber, Fingerprint)>,
+    changes: RepeatedChanges,
+}
+
+impl Drop for Replay {
+    fn drop(&mut self) {
+        self.transactions.iter().for_each(|(transaction, _)| transaction.set_outcome(None));
+    }
+}
+
+impl Replay {
+    /// Takes the logs of the fenced `items`, and closes the gate.
+    pub fn new(state: &mut State, items: &Items) -> Self {
+        let (mut records, mut transactions) = (Vec::new(), Vec::new());
+        for transaction in items.iter_transactions() {
+            if transaction.handle.get_status() != TransactionStatus::Pending {
+                continue;
+            }
+            let (logged, start_index) = (transaction.log.take_records().into_iter(), records.len());
+            records.extend(logged.skip_while(|record| start_index == 0 && !record.has_writes()));
+            match records[start_index..].iter().rposition(Record::has_writes) {
+                Some(index) => transactions.push((transaction.handle.clone(), start_index + index + 1)),
+                None => transaction.handle.set_outcome(Some(state.process.last_commit_sequence())),
+            }
+        }
+        let cached_files = state.process.open_inodes.take_copies();
+        let writable_files = Vec::from_iter(
+            cached_files
+                .iter()
+                .filter(|(_, copy)| copy.mode == LockMode::Exclusive)
+                .map(|(inode, copy)| (*inode, copy.fingerprint)),
+        );
+        if !records.is_empty() || !writable_files.is_empty() {
+            records.extend(cached_files.iter().map(|&(inode, copy)| Record {
+                uid: None,
+                role: Role::Call,
+                steps: vec![Step::EndCaching { inode, fingerprint: copy.fingerprint }],
+            }));
+        }
+        state.process.replay_gate = ReplayGate::for_replay(transactions.last().map(|last| last.0.clone()));
+        Self {
+            has_changed_answer: records
+                .iter()
+                .any(|record| record.steps.contains(&Step::UnknownCachedAnswer)),
+            records,
+            transactions,
+            next_index: 0,
+            new_transactions: Vec::new(),
+            is_forbidden: false,
+            attempt_count: 0,
+            created_keys: HashSet::default(),
+            writable_files,
+            changes: RepeatedChanges::default(),
+        }
+    }
+
+    /// Goes back to the first record that a fence during the replay has discarded again.
+    pub fn rewind(&mut self, items: &Items) {
+        items.mark_transactions_lost();
+        let is_committed = |transaction: &TransactionHandle| {
+            matches!(transaction.get_status(), TransactionStatus::Committed(_))
+        };
+        let first_lost = self.new_transactions.drain(..).find(|(transaction, _)| !is_committed(transaction));
+        self.next_index = first_lost.map_or(self.next_index, |(_, index)| index);
+        self.attempt_count += 1;
+        self.is_forbidden |= self.attempt_count >= MAX_ATTEMPT_COUNT;
+    }
+
+    /// Makes the replay drop the remaining operations: an operator has evicted the client, or they may have committed.
+    pub fn forbid(&mut self) {
+        self.is_forbidden = true;
+    }
+
+    pub fn has_changes(&self) -> bool {
+        !self.transactions.is_empty()
+    }
+
+    /// Runs until the operations are committed or dropped, reports that to the listener, and opens the gate. A fence may cancel it.
+    /// Returns what the other clients have yet to be told.
+    pub async fn run(&mut self, shared: &Arc<Shared>) -> Result<RepeatedChanges, ClientError> {
+        let lost_lock_uids =
+            shared.wait_until(|state| state.client_id.map(|_| state.process.lost_lock_uids.clone())).await?;
+        if !self.is_forbidden {
+            if let Err(error) = self.repeat_records(shared, &lost_lock_uids).await {
+                tracing::warn!(%error, index = self.next_index, "replay failed");
+            }
+            let transaction = shared.state.lock().start_own_commit();
+            transaction.wait_for_commit().await?;
+        }
+        let is_complete = self.next_index == self.records.len() && !self.is_forbidden;
+        let mut unchanged_inodes = BTreeSet::new();
+        if is_complete && !self.has_changed_answer && lost_lock_uids.is_empty() {
+            unchanged_inodes = self.lock_writable_files(shared).await.unwrap_or_default();
+        }
+
+        let report = ReplayReport { unchanged_inodes, ..self.build_report() };
+        let sequence = shared.state.lock().process.last_commit_sequence();
+        for (transaction, end_index) in self.transactions.drain(..) {
+            transaction.set_outcome((end_index <= self.next_index).then_some(sequence));
+        }
+        shared.metrics.record_replay(&report);
+        let ReplayReport { is_clean, replayed_count, .. } = report;
+        tracing::warn!(
+            is_clean,
+            replayed_count,
+            dropped_count = report.dropped_operations.len(),
+            "replay finished"
+        );
+        if let Some(listener) = shared.get_listener() {
+            listener.handle_replay(&report);
+        }
+        let mut state = shared.state.lock();
+        state.process.lost_lock_uids.clear();
+        state.process.replay_gate = ReplayGate::default();
+        state.signals.state_changed.notify_waiters();
+        Ok(std::mem::take(&mut self.changes))
+    }
+
+    async fn repeat_records(
+        &mut self,
+        shared: &Shared,
+        lost_lock_uids: &BTreeSet<u32>,
+    ) -> Result<(), ClientError> {
+        let mut cached_files = CachedFiles::new(&self.records, self.next_index);
+        while let Some(record) = self.records.get(self.next_index) {
+            if !record.has_writes() {
+                self.check_answers(shared, None).await?;
+            } else if record.uid.is_some_and(|uid| lost_lock_uids.contains(&uid))
+                || record.role == Role::Writeback && !lost_lock_uids.is_empty()
+                || self.repeat_change(shared, &mut cached_files).await? == Progress::Stop
+            {
+                break;
+            }
+            self.next_index += 1;
+            if self.next_index.is_multiple_of(YIELD_RECORD_COUNT) {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs `steps`, which are those of the next record by default, as one operation.
+    async fn repeat_steps(
+        &self,
+        shared: &Shared,
+        steps: Option<&[Step]>,
+        permission: Permission,
+    ) -> Result<Result<(Effects, TransactionHandle), Conflict>, ClientError> {
+        let remaining_records = &self.records[self.next_index..];
+        run_operation(shared, |operation| {
+            let own_steps = steps.unwrap_or(&remaining_records[0].steps);
+            match Repetition::repeat_steps(operation, own_steps, &self.created_keys) {
+                Ok(effects) if effects.is_destructive && permission == Permission::NoDestruction => {
+                    Err(Conflict::Destructive)
+                }
+                Ok(effects) => Ok((effects, operation.get_transaction())),
+                Err(Conflict::Blocked) => {
+                    let needed_records = remaining_records
+                        .iter()
+                        .take(PREFETCH_STEP_COUNT)
+                        .filter(|record| !self.has_changed_answer || record.has_writes());
+                    let later_steps =
+                        steps.into_iter().flatten().chain(needed_records.flat_map(|record| &record.steps));
+                    later_steps.take(PREFETCH_STEP_COUNT).for_each(|step| declare_step(operation, step));
+                    Err(Conflict::Blocked)
+                }
+                Err(conflict) => Err(conflict),
+            }
+        })
+        .await
+    }
+
+    /// `steps` is as in [`Self::repeat_steps`].
+    async fn check_answers(&mut self, shared: &Shared, steps: Option<&[Step]>) -> Result<(), ClientError> {
+        if self.has_changed_answer {
+            return Ok(());
+        }
+        match self.repeat_steps(shared, steps, Permission::AnyChange).await? {
+            Ok(_) => {}
+            // The other steps have yet to be compared.
+            Err(Conflict::SweptFile(_)) => {
+                for step in steps.unwrap_or(&self.records[self.next_index].steps) {
+                    let result = self
+                        .repeat_steps(shared, Some(std::slice::from_ref(step)), Permission::AnyChange)
+                        .await?;
+                    self.has_changed_answer |= matches!(result, Err(Conflict::ChangedRead(_)));
+                }
+            }
+            Err(conflict) => {
+                tracing::warn!(?conflict, "another client has changed an answer from before the fence");
+                self.has_changed_answer = true;
+            }
+        }
+        Ok(())
+    }
+
+    async fn repeat_change(
+        &mut self,
+        shared: &Shared,
+        cached_files: &mut CachedFiles,
+    ) -> Result<Progress, ClientError> {
+        let index = self.next_index;
+        let released_inodes = shared.state.lock().process.replay_gate.take_released_inodes();
+        released_inodes.into_iter().for_each(|inodes| cached_files.record_release(inodes));
+        let is_verified = !self.has_changed_answer && !cached_files.has_unverified_files();
+        let permission = if is_verified { Permission::AnyChange } else { Permission::NoDestruction };
+        let mut result = self.repeat_steps(shared, None, permission).await?;
+        if matches!(result, Err(Conflict::Destructive)) {
+            for steps in cached_files.take_checks(index).chunks(CHECK_BATCH_COUNT) {
+                self.check_answers(shared, Some(steps)).await?;
+            }
+            if !self.has_changed_answer {
+                result = self.repeat_steps(shared, None, Permission::AnyChange).await?;
+            }
+        }
+        let record = &self.records[index];
+        let transaction = match (result, record.role) {
+            (Ok((effects, transaction)), _) => {
+                cached_files.apply_record(record);
+                self.created_keys.extend(effects.created_keys);
+                self.changes.moved_directories.extend(effects.moved_directories);
+                self.changes.inodes_with_new_owner.extend(effects.inodes_with_new_owner);
+                Some(transaction)
+            }
+            (Err(_), Role::Internal) => return Ok(Progress::Continue),
+            (Err(Conflict::SweptFile(inode)), _) if writes_only_file(record, inode) => {
+                return Ok(Progress::Continue);
+            }
+            (Err(Conflict::ChangedRead(Some(key))), Role::Append) => {
+                let inode = parse_item_key(&key).inode;
+                self.has_changed_answer |= cached_files.is_cached(inode, index);
+                repeat_append(shared, record, inode).await?
+            }
+            (Err(conflict), _) => {
+                tracing::warn!(?conflict, "an operation from before the fence cannot be repeated");
+                None
+            }
+        };
+        let Some(transaction) = transaction else { return Ok(Progress::Stop) };
+        if self.new_transactions.last().is_none_or(|last| last.0 != transaction) {
+            self.new_transactions.push((transaction, index));
+        }
+        Ok(Progress::Continue)
+    }
+
+    /// Returns the files that may have modified pages and are unchanged. From then on their locks are kept until those pages
+    /// have been written back.
+    async fn lock_writable_files(&self, shared: &Shared) -> Result<BTreeSet<InodeNumber>, ClientError> {
+        let lock_files = |operation: &mut Operation<'_>| {
+            let (mut unchanged_inodes, mut result) = (BTreeSet::new(), Ok(()));
+            for &(inode, expected) in &self.writable_files {
+                let key = Key::for_inode(inode);
+                if !operation.state.process.invalidations.contains(inode) {
+                    continue;
+                }
+                match operation.get(&key, LockMode::Exclusive) {
+                    Ok(value) if Fingerprint::for_item(&key, value.as_ref()) == expected => {
+                        _ = unchanged_inodes.insert(inode)
+                    }
+                    other => result = result.and(other.map(drop)),
+                }
+            }
+            result?;
+            operation.get_exclusive_state()?.process.replay_gate.start_finishing();
+            Ok::<_, ClientError>(unchanged_inodes)
+        };
+        run_operation(shared, lock_files).await?
+    }
+
+    fn build_report(&self) -> ReplayReport {
+        let (repeated, remaining) = self.records.split_at(self.next_index);
+        let is_call = |record: &&Record| record.has_writes() && record.role != Role::Internal;
+        let dropped_operations =
+            Vec::from_iter(remaining.iter().filter(is_call).map(|record| DroppedOperation {
+                uid: record.uid,
+                keys: record.steps.iter().filter_map(Step::get_written_key).collect(),
+            }));
+        let replayed_count = repeated.iter().filter(is_call).count();
+        let is_clean = dropped_operations.is_empty()
+            && (replayed_count == 0 || remaining.is_empty() && !self.has_changed_answer);
+        let mut refused_uids = BTreeMap::new();
+        if !is_clean {
+            let changers = repeated.iter().filter(is_call).filter_map(|record| record.uid);
+            refused_uids.extend(changers.map(|uid| (uid, RefusalReason::ChangedAnswer)));
+            let losers = dropped_operations.iter().filter_map(|operation| operation.uid);
+            refused_uids.extend(losers.map(|uid| (uid, RefusalReason::DroppedOperation)));
+        }
+        ReplayReport {
+            is_clean,
+            replayed_count,
+            refused_uids,
+            dropped_operations,
+            unchanged_inodes: BTreeSet::new(),
+        }
+    }
+}
+
+fn writes_only_file(record: &Record, inode: InodeNumber) -> bool {
+    let mut keys = record.steps.iter().filter_map(Step::get_written_key);
+    keys.all(|key| {
+        key.kind() != Some(KeyKind::DirectoryEntry)
+            && (parse_item_key(&key).inode == inode || key == Key::for_orphan(inode))
+    })
+}
+
+/// Returns the transaction that has the append, unless it has failed.
+async fn repeat_append(
+    shared: &Shared,
+    record: &Record,
+    inode: InodeNumber,
+) -> Result<Option<TransactionHandle>, ClientError> {
+    let Some(listener) = shared.get_listener() else { return Ok(None) };
+    let parts = record.steps.iter().filter_map(|step| match step {
+        Step::WriteChunk { contents, .. } => Some(&contents[..]),
+        _ => None,
+    });
+    let data = bytes::Bytes::from(Vec::from_iter(parts).concat());
+    let append = |operation: &mut Operation<'_>| {
+        listener.repeat_append(operation, inode, data.clone()).map(|()| operation.get_transaction()).ok_or(())
+    };
+    Ok(run_operation(shared, append).await?.ok())
+}
+
+/// Like [`Client::run`](crate::Client::run), past the gate. It waits for admission.
+async fn run_operation<T, E>(
+    shared: &Shared,
+    mut body: impl FnMut(&mut Operation<'_>) -> Result<T, E>,
+) -> Result<Result<T, E>, ClientError> {
+    let mut runner = Runner::for_replay(shared);
+    loop {
+        let wait = {
+            let mut result = None;
+            match runner.attempt_operation(&mut |operation| result.insert(body(operation)).is_ok())? {
+                Some(wait) => wait,
+                None => return Ok(result.expect("a finished operation has called its body")),
+            }
+        };
+        runner.wait_for(wait).await?;
+    }
+}

@@ -4,6 +4,7 @@
 //! keeps its stream. It leaves only for a server that says `Ready`, so a slow leader loses no clients and a dead one is
 //! replaced as soon as its successor is elected.
 
+mod fence;
 mod rejoin;
 mod store_probes;
 mod store_stall;
@@ -171,6 +172,7 @@ async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Durati
 
 /// Runs one registration after another until the client is closed.
 pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConnection) {
+    let mut recovery = self::fence::FenceRecovery::default();
     loop {
         let mut committer = AbortOnDropHandle::new(tokio::spawn(run_commits(shared.clone())));
         let (hint_sender, leader_hints) = watch::channel(None);
@@ -180,6 +182,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
             never = maintain_connections(&shared, &hint_sender) => match never {},
             never = self::store_stall::report_store_stalls(&shared) => match never {},
             never = self::store_probes::report_unreachable_stores(&shared) => match never {},
+            never = recovery.run_replay(&shared) => match never {},
             // Without renewals the client is fenced, so its locks do not block the cluster.
             result = &mut committer => panic!("commit task ended (result={result:?})"),
         };
@@ -187,21 +190,9 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
         committer.abort();
         committer.await.ok();
 
-        {
-            let mut state = shared.state.lock();
-            let client_id = state.client_id;
-            state.confirm_applied_records(fence_record.get_last_applied_transaction().unwrap_or(0));
-            state.reset_registration();
-            if state.process.lifecycle() != Lifecycle::Running {
-                return state.advance_lifecycle(Lifecycle::Closed);
-            }
-            tracing::warn!(?client_id, ?fence_record, "client was fenced; rejoining under a new id");
+        if recovery.handle_fence(&shared, fence_record) == Lifecycle::Closed {
+            return;
         }
-        shared.metrics.fences.inc();
-        if let Some(listener) = shared.get_listener() {
-            listener.handle_fence();
-        }
-        shared.state.lock().invalidate_open_inodes();
         Box::pin(self::rejoin::wait_for_stores(&shared)).await;
         connection = find_leader(&shared, |_| None).await;
     }

@@ -17,7 +17,7 @@ static PROBE_SEGMENT_IDS: [SegmentId; 1024] = [SegmentId(u64::MAX - 1); 1024];
 /// Concurrent probes share the link, and each has a timeout.
 const MAX_CONCURRENT_PROBES: usize = 4;
 
-/// Also returns when the client is being closed.
+/// Also returns when the client is unregistering.
 pub(crate) async fn wait_for_stores(shared: &Shared) {
     let wait_for_connectivity = async {
         let mut failure_count = 0u32;
@@ -32,7 +32,7 @@ pub(crate) async fn wait_for_stores(shared: &Shared) {
     tokio::select! {
         biased;
         () = wait_for_connectivity => {}
-        _ = shared.wait_until(|state| (state.process.lifecycle() != Lifecycle::Running).then_some(())) => {}
+        _ = shared.wait_until(|state| (state.process.lifecycle() >= Lifecycle::Unregistering).then_some(())) => {}
     }
 }
 

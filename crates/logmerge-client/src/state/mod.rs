@@ -116,8 +116,8 @@ impl State {
         }
     }
 
-    /// Discards everything that belongs to the fenced client id.
-    pub fn reset_registration(&mut self) {
+    /// Discards everything that belongs to the fenced client id. Returns its transactions, which are still pending.
+    pub fn reset_registration(&mut self) -> Items {
         self.process.lease.clear_expiry();
         let open_inodes = self.process.open_inodes.to_vec();
         let rejoining = Self {
@@ -130,12 +130,7 @@ impl State {
             lock_attempts: std::mem::take(&mut self.lock_attempts),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
-        let Self { items: Items { open, frozen, .. }, .. } = std::mem::replace(self, rejoining);
-        for transaction in frozen {
-            transaction.contents.handle.set_outcome(None);
-        }
-        open.handle
-            .set_outcome(open.first_write_time.is_none().then_some(self.process.last_commit_sequence()));
+        std::mem::replace(self, rejoining).items
     }
 
     pub fn advance_lifecycle(&mut self, lifecycle: Lifecycle) {

@@ -10,6 +10,7 @@ use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
 use crate::ClientListener;
 use crate::inodes::{OpenInodes, RunningInvalidations};
+use crate::replay::ReplayGate;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lifecycle {
@@ -32,6 +33,7 @@ pub(crate) struct ProcessState {
     pub lost_lock_uids: BTreeSet<u32>,
     /// As last reported to the leader.
     pub refusals: Vec<Refusal>,
+    pub replay_gate: ReplayGate,
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,
     lifecycle: Lifecycle,

@@ -25,6 +25,7 @@ async fn take_files_during_fault(
         let take_file = async |client: &Client, inode, delay_millis| -> TransactionHandle {
             sleep(Duration::from_millis(delay_millis)).await;
             let handle = run_operation(&writer, |operation| {
+                operation.get(&Key::for_inode(inode), logmerge_client::LockMode::Exclusive)?;
                 operation.put(Key::for_inode(inode), "written".into())?;
                 operation.write_chunk(inode, 0, CONTENTS).map(|()| operation.get_transaction())
             });

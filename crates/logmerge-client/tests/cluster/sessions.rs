@@ -21,7 +21,11 @@ async fn fenced_client_loses_only_uncommitted_changes_and_rejoins() {
     let sequence = fenced.commit().await.unwrap();
     let listener = map_inode(&fenced, inode).await;
     fenced.try_acquire_advisory_lock(lock).await.unwrap();
-    put_item(&fenced, &key, "lost").await;
+    run_operation(&fenced, |operation| {
+        operation.get(&key, LockMode::Exclusive)?;
+        operation.put(key.clone(), "lost".into())
+    })
+    .await;
     let lost = get_open_transaction(&fenced).await;
 
     cluster.network().isolate_host("client-0");
@@ -67,7 +71,15 @@ async fn client_that_reaches_no_store_is_fenced() {
     let (cluster, [fenced, other]) = start_cluster(Settings::default()).await;
     (0..3).for_each(|index| cluster.network().partition_hosts(&NodeId::Store(index).to_host(), "client-0"));
     let key = Key::for_inode(create_inode(&fenced).await);
-    assert_eq!(tokio::join!(fenced.commit(), get_item(&other, &key)), (Err(ClientError::Fenced), None));
+    let read_and_heal = async {
+        assert_eq!(get_item(&other, &key).await, None);
+        cluster.network().heal_partitions();
+    };
+    tokio::join!(fenced.commit(), read_and_heal).0.unwrap();
+    assert_eq!(
+        (get_counter(&fenced, "client_fences"), get_item(&other, &key).await),
+        (1, Some("inode".into()))
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -91,7 +103,12 @@ async fn stalled_holder_of_an_awaited_advisory_lock_is_fenced_only_for_its_own_p
             })
         };
         let (result, _) = tokio::join!(holder.commit(), wait_for_lock);
-        assert_eq!(result.is_err(), host.is_some() && is_awaited, "host={host:?}, is_awaited={is_awaited}");
+        result.unwrap();
+        assert_eq!(
+            get_counter(&holder, "client_fences") > 0,
+            host.is_some() && is_awaited,
+            "host={host:?}, is_awaited={is_awaited}"
+        );
     }
 }
 

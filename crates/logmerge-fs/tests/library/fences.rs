@@ -2,10 +2,18 @@ use logmerge_fs::*;
 
 use crate::*;
 
-/// Cuts `client-0` off until `other` has obtained its dirty names, which fences it, and waits until it has rejoined.
+/// Cuts `client-0` off until `other` has obtained its dirty names, which fences it. Evicts it, so that it replays nothing, and
+/// waits until it has rejoined.
 pub async fn fence_first_client(cluster: &TestCluster, first: &FileSystem, other: &FileSystem) {
+    let old_state = cluster.get_leader_state().await;
     cluster.network().isolate_host("client-0");
     other.read_dir("").await.unwrap();
+    let state = cluster.get_leader_state().await;
+    for (client_id, _) in old_state.get_clients().filter(|(client_id, _)| !state.is_registered(*client_id)) {
+        cluster.call_leader(logmerge_rpc::messages::ServerRequest::EvictClient(client_id)).await;
+    }
+    // Discards the notice of the fence, which was sent before the eviction.
+    cluster.network().reset_connections("client-0");
     cluster.network().heal_partitions();
     first.get_attributes(ROOT).await.unwrap();
     assert_eq!(first.fence_count(), 1);

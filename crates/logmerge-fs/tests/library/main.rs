@@ -13,6 +13,7 @@ mod paths;
 mod permissions;
 mod read_costs;
 mod refusals;
+mod replays;
 mod suspended_futures;
 mod threads;
 

@@ -90,15 +90,18 @@ impl OpenFiles {
             // A synchronous write reports losses as `fsync` does. It must then have no effect, since its caller may repeat it.
             let fence_count = file_system.fence_count();
             if is_synchronous {
-                file_system.report_earlier_losses(inode)?;
+                file_system.report_earlier_losses(inode).await?;
             }
             let check_no_new_fence = || match is_synchronous && file_system.fence_count() != fence_count {
                 true => Err(Error::from_errno(libc::ERESTART)),
                 false => Ok(()),
             };
+            // The file position after an append is not promised past another node's change.
+            let is_append = position == WritePosition::End
+                || request.has_flag(libc::O_APPEND) && matches!(position, WritePosition::EndAt(_));
             let write = file.write_bytes_if(
                 request.data.clone(),
-                WriteMode::Direct(position),
+                if is_append { WriteMode::Append(position) } else { WriteMode::Direct(position) },
                 clear_setid,
                 check_no_new_fence,
             );

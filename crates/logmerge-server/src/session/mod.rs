@@ -8,6 +8,7 @@ mod relay_policy;
 mod soft_state;
 mod store_partitions;
 mod stream;
+mod sweeps;
 mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};

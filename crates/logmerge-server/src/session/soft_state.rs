@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::lease::{SILENT_LEASE_LIMIT, SharedLease};
 use super::store_partitions::StorePartitions;
+use super::sweeps::SweepSchedule;
 use crate::locks::{AdvisoryRequest, AdvisoryTable, Successor};
 use crate::shards::{AwaitedClient, check_request_count};
 
@@ -122,8 +123,7 @@ pub(super) struct SoftState {
     advanced_at: Duration,
     /// When a placement group was last unwritable.
     store_outage_time: Duration,
-    /// The client that was last asked to sweep orphans, and when.
-    last_sweep: (ClientId, Duration),
+    sweeps: SweepSchedule,
 }
 
 impl SoftState {
@@ -142,7 +142,7 @@ impl SoftState {
             announced_tree_id: TreeId::default(),
             advanced_at: now,
             store_outage_time: Duration::ZERO,
-            last_sweep: (ClientId::default(), now),
+            sweeps: SweepSchedule::new(settings.lease, now),
         }
     }
 
@@ -206,6 +206,7 @@ impl SoftState {
         self.store_partitions.remove_client(client_id);
         self.admission.replace_client(client_id, report.credit);
         let lost_locks = if let Some(fenced_id) = report.fenced_client_id {
+            self.sweeps.record_rejoin(fenced_id, self.advanced_at);
             let successor = Successor { client_id, stream_number };
             self.advisory.reclaim_locks(fenced_id, successor, report.advisory_locks)
         } else {
@@ -387,8 +388,13 @@ impl SoftState {
             self.clients.entry(client_id).and_modify(|client| client.lease.lock().mark_awaited());
         }
         self.announce_cut(last_finalized_tree_id);
-        // A sweep would take the open files of an unreported client for closed, and wait for its locks.
-        if now >= self.last_sweep.1 + self.lease_duration / 4 && self.unreported_ids.is_empty() {
+        if self.admission.is_short_of_space {
+            self.sweeps.end_pauses();
+        }
+        if self.sweeps.is_paused(now) {
+            self.admission.record_blocked_deletion(now);
+        } else if self.sweeps.is_due(now) && self.unreported_ids.is_empty() {
+            // A sweep would take the open files of an unreported client for closed, and wait for its locks.
             self.request_orphan_sweep(now);
         }
 
@@ -435,6 +441,7 @@ impl SoftState {
             let is_report_awaited = are_reports_awaited && self.unreported_ids.contains(&client_id);
             if lease.is_fence_due(now, is_report_awaited || revocation_time.is_some()) {
                 lease.mark_fence_proposed();
+                self.sweeps.record_fence(client_id, now.saturating_sub(lease.get_age(now)));
                 due.push(client_id);
             }
         }
@@ -465,7 +472,7 @@ impl SoftState {
 
     /// Asks the connected clients in turn, except those that are late with their renewals.
     fn request_orphan_sweep(&mut self, now: Duration) {
-        let next_id = ClientId(self.last_sweep.0.0 + 1);
+        let next_id = self.sweeps.get_next_sweeper_id();
         let mut clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
         let is_responsive = |client: &ClientState| {
             let lease = client.lease.lock();
@@ -473,7 +480,7 @@ impl SoftState {
         };
         if let Some((client_id, client)) = clients.find(|(_, client)| is_responsive(client)) {
             client.send_message(ServerMessage::SweepOrphans);
-            self.last_sweep = (*client_id, now);
+            self.sweeps.record_sweep(*client_id, now);
         }
     }
 

@@ -48,7 +48,8 @@ fn cut_off_holder_of_the_last_credit_causes_no_enospc() {
 
         cluster.network().heal_partitions();
         assert!(holder.read("writer/file").await.unwrap() == generate_contents(0, 2 << 20));
-        assert_eq!(holder.close().await.unwrap_err().errno(), libc::EIO);
+        // The replay drops the writes for which the space no longer suffices.
+        assert_eq!(holder.close().await.is_ok(), holder.list_refusals().is_empty());
         writer.close().await.unwrap();
     });
 }

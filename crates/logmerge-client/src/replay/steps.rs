@@ -1,0 +1,142 @@
+//! The logged form of an operation's reads and writes.
+
+use bytes::Bytes;
+use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyKind, KeyRange, Timestamp};
+use logmerge_rpc::messages::LockMode;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// A 63-bit hash of what a read returned. The remaining bit marks an inode without links.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Fingerprint(u64);
+
+impl Fingerprint {
+    pub(super) const ABSENT: Self = Self(0);
+
+    pub fn for_item(key: &Key, value: Option<&Bytes>) -> Self {
+        let Some(value) = value else { return Self::ABSENT };
+        let is_orphan = key.kind() == Some(KeyKind::Inode)
+            && InodeValue::decode(value).is_ok_and(|inode| inode.link_count == 0);
+        Self(xxh3_64(value) << 1 | u64::from(is_orphan))
+    }
+
+    pub(super) fn for_items(items: &[(Key, Bytes)]) -> Self {
+        let add_item = |hash, (key, value): &(Key, Bytes)| {
+            xxh3_64_with_seed(value, xxh3_64_with_seed(key.as_bytes(), hash))
+        };
+        Self(items.iter().fold(0, add_item) << 1)
+    }
+
+    pub(super) fn is_of_orphan(self) -> bool {
+        self.0 & 1 == 1
+    }
+}
+
+/// What a replay does with an operation whose reads differ.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Role {
+    /// It stops there.
+    #[default]
+    Call,
+    /// It skips the operation.
+    Internal,
+    /// It writes the data at the new end of the file.
+    Append,
+    /// Like `Call`. It also stops there after any lost file lock, since every uid that maps the file can have modified the pages.
+    Writeback,
+}
+
+#[derive(PartialEq)]
+pub(crate) struct Scan {
+    pub(super) range: KeyRange,
+    pub(super) mode: LockMode,
+    pub(super) limit: usize,
+    pub(super) fingerprint: Fingerprint,
+}
+
+/// Reads of chunks are no steps: a file's inode item changes with its contents, and every access reads that item.
+///
+/// A chunk's writes are logged as their arguments, since the resulting chunk can refer to blocks that a later commit frees.
+#[derive(PartialEq)]
+pub(crate) enum Step {
+    Read {
+        key: Key,
+        mode: LockMode,
+        fingerprint: Fingerprint,
+    },
+    Scan(Box<Scan>),
+    /// No other client had the inode open.
+    CheckClosed(InodeNumber),
+    /// The listener has answered from its copy of the file, at unknown times up to here.
+    EndCaching {
+        inode: InodeNumber,
+        fingerprint: Fingerprint,
+    },
+    /// Stands for answers that the log had no space for.
+    UnknownAnswer,
+    /// Like `UnknownAnswer`, for an `EndCaching`.
+    UnknownCachedAnswer,
+    UseDeleteCredit,
+    Put(Key, Bytes),
+    Delete(Key),
+    TouchDirectory(InodeNumber),
+    SetDirectoryMtime(InodeNumber, Timestamp),
+    WriteChunk {
+        key: Key,
+        offset: u32,
+        end_offset: u32,
+        contents: Bytes,
+    },
+    ZeroChunk {
+        key: Key,
+        offset: u32,
+        end_offset: u32,
+        length: u32,
+    },
+}
+
+impl Step {
+    pub(super) fn is_write(&self) -> bool {
+        use Step::*;
+        matches!(
+            self,
+            Put(..)
+                | Delete(_)
+                | TouchDirectory(_)
+                | SetDirectoryMtime(..)
+                | WriteChunk { .. }
+                | ZeroChunk { .. }
+        )
+    }
+
+    pub(super) fn get_written_key(&self) -> Option<Key> {
+        match self {
+            Self::Put(key, _)
+            | Self::Delete(key)
+            | Self::WriteChunk { key, .. }
+            | Self::ZeroChunk { key, .. } => Some(key.clone()),
+            Self::TouchDirectory(directory) | Self::SetDirectoryMtime(directory, _) => {
+                Some(Key::for_directory_time(*directory))
+            }
+            _ => None,
+        }
+    }
+
+    /// Equal steps have equal hashes.
+    pub(super) fn get_answer_hash(&self) -> u64 {
+        match self {
+            Self::Read { key, fingerprint: Fingerprint::ABSENT, .. } => xxh3_64(key.as_bytes()),
+            Self::Read { fingerprint, .. } | Self::EndCaching { fingerprint, .. } => fingerprint.0 >> 1,
+            Self::Scan(scan) => scan.fingerprint.0 >> 1,
+            _ => 0,
+        }
+    }
+
+    pub(super) fn compute_size_bytes(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Put(_, contents) | Self::WriteChunk { contents, .. } => contents.len(),
+                Self::Scan(_) => size_of::<Scan>(),
+                _ => 0,
+            }
+    }
+}

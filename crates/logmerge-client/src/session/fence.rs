@@ -1,0 +1,67 @@
+//! From the end of a registration to the replay under the next one.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use logmerge_rpc::messages::FenceRecord;
+use tokio::task::JoinSet;
+
+use crate::client::Shared;
+use crate::replay::Replay;
+use crate::state::Lifecycle;
+
+#[derive(Default)]
+pub(super) struct FenceRecovery {
+    /// Until it has finished, which can take several registrations.
+    replay: Option<Replay>,
+    announcements: JoinSet<()>,
+}
+
+impl FenceRecovery {
+    /// Discards the state of the fenced registration, whose tasks have ended. Returns the lifecycle after that.
+    pub fn handle_fence(&mut self, shared: &Shared, record: FenceRecord) -> Lifecycle {
+        let mut state = shared.state.lock();
+        let client_id = state.client_id;
+        state.confirm_applied_records(record.get_last_applied_transaction().unwrap_or(0));
+        let items = state.reset_registration();
+        let replay = match &mut self.replay {
+            Some(replay) => {
+                replay.rewind(&items);
+                replay
+            }
+            none => none.insert(Replay::new(&mut state, &items)),
+        };
+        let may_replay = matches!(record, FenceRecord::Expired { .. });
+        if !may_replay {
+            replay.forbid();
+        }
+        let lifecycle = state.process.lifecycle();
+        if lifecycle != Lifecycle::Running
+            && !(lifecycle == Lifecycle::Draining && may_replay && replay.has_changes())
+        {
+            self.replay = None;
+            state.advance_lifecycle(Lifecycle::Closed);
+            return Lifecycle::Closed;
+        }
+        drop(state);
+        tracing::warn!(?client_id, ?record, "client was fenced; rejoining under a new id");
+        shared.metrics.fences.inc();
+        if let Some(listener) = shared.get_listener() {
+            listener.handle_fence();
+        }
+        shared.state.lock().invalidate_open_inodes();
+        lifecycle
+    }
+
+    /// Runs the pending replay, if any. A fence may cancel it.
+    pub async fn run_replay(&mut self, shared: &Arc<Shared>) -> Infallible {
+        if let Some(replay) = &mut self.replay
+            && let Ok(changes) = Box::pin(replay.run(shared)).await
+        {
+            self.replay = None;
+            while self.announcements.try_join_next().is_some() {}
+            self.announcements.spawn(changes.announce_changes(shared.clone()));
+        }
+        std::future::pending().await
+    }
+}

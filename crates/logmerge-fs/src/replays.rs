@@ -1,0 +1,73 @@
+//! The file system's part of the client's replay after a fence: appends, refusals, and the pages that stay valid.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use logmerge_client::{LockMode, Operation, ReplayReport};
+use logmerge_format::{InodeNumber, InodeValue, KeyKind};
+use logmerge_rpc::messages::RefusalReason;
+use parking_lot::Mutex;
+
+use crate::Result;
+use crate::error::ensure;
+use crate::file_system::Shared;
+use crate::inode::Inode;
+
+/// For each fence.
+const MAX_LOGGED_OPERATION_COUNT: usize = 1000;
+
+#[derive(Default)]
+struct PageState {
+    /// The fence count at the end of the last replay, and at the end of the one before.
+    fence_count: u64,
+    previous_fence_count: u64,
+    unchanged_inodes: BTreeSet<InodeNumber>,
+}
+
+/// The files whose modified pages have outlasted the last replay.
+#[derive(Default)]
+pub(crate) struct SurvivingPages(Mutex<PageState>);
+
+impl SurvivingPages {
+    /// Whether pages of `inode` that were read at the fence count `read_count` are valid at `current_count`.
+    pub fn are_valid(&self, inode: InodeNumber, read_count: u64, current_count: u64) -> bool {
+        read_count == current_count || {
+            let state = self.0.lock();
+            (state.previous_fence_count, state.fence_count) == (read_count, current_count)
+                && state.unchanged_inodes.contains(&inode)
+        }
+    }
+}
+
+impl Shared {
+    pub fn apply_replay_report(&self, report: &ReplayReport, fence_count: u64) {
+        for operation in report.dropped_operations.iter().take(MAX_LOGGED_OPERATION_COUNT) {
+            let is_named = |kind| matches!(kind, Some(KeyKind::DirectoryEntry | KeyKind::Inode));
+            let items = Vec::from_iter(operation.keys.iter().filter(|key| is_named(key.kind())));
+            tracing::error!(uid = operation.uid, ?items, "a fence has discarded a change");
+        }
+        // The report has one uid for each writeback, and the losses have all of its page writers.
+        let mut losing_uids = self.losses.list_uids_with_losses();
+        let select_uids =
+            |reason| report.refused_uids.iter().filter(move |entry| *entry.1 == reason).map(|(uid, _)| *uid);
+        losing_uids.extend(select_uids(logmerge_client::RefusalReason::DroppedOperation));
+        let other_uids = select_uids(logmerge_client::RefusalReason::ChangedAnswer)
+            .filter(|uid| !losing_uids.contains(uid));
+        self.refusals.refuse_uids(other_uids, RefusalReason::ChangedAnswer);
+        self.refusals.refuse_uids(losing_uids, RefusalReason::LostOperation);
+        let mut state = self.surviving_pages.0.lock();
+        let unchanged_inodes = report.unchanged_inodes.clone();
+        *state = PageState { fence_count, previous_fence_count: state.fence_count, unchanged_inodes };
+    }
+}
+
+/// Fails if the append would have to remove privileges, which depends on its caller.
+pub(crate) fn repeat_append(operation: &mut Operation<'_>, number: InodeNumber, data: Bytes) -> Result<()> {
+    let mut inode = Inode::load(operation, number, LockMode::Exclusive)?;
+    ensure(inode.value.mode & (libc::S_ISUID | libc::S_ISGID) == 0, libc::EPERM)?;
+    ensure(!inode.has_flag(InodeValue::TRUNCATION_PENDING), libc::EBUSY)?;
+    inode.write_range(operation, inode.value.size_bytes, data)?;
+    inode.delete_xattr(operation, b"security.capability")?;
+    inode.update_mtime_and_ctime(operation);
+    inode.store(operation)
+}

@@ -1,0 +1,66 @@
+//! When the leader asks for a sweep of the orphans.
+//!
+//! A fenced client's open files count as closed until it has rejoined. So sweeps pause for as long as it could have stayed silent
+//! without a fence.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use logmerge_format::ClientId;
+
+use super::lease::SILENT_LEASE_LIMIT;
+
+/// However many fences follow each other, a sweep is due after this many leases.
+const MAX_PAUSE_LEASES: u32 = 2 * SILENT_LEASE_LIMIT;
+
+pub(super) struct SweepSchedule {
+    lease_duration: Duration,
+    last_sweeper_id: ClientId,
+    last_sweep_time: Duration,
+    /// The end of the pause for each fenced client.
+    pauses: BTreeMap<ClientId, Duration>,
+}
+
+impl SweepSchedule {
+    pub fn new(lease_duration: Duration, now: Duration) -> Self {
+        Self {
+            lease_duration,
+            last_sweeper_id: ClientId::default(),
+            last_sweep_time: now,
+            pauses: BTreeMap::new(),
+        }
+    }
+
+    pub fn record_fence(&mut self, client_id: ClientId, last_renewal_time: Duration) {
+        self.pauses.insert(client_id, last_renewal_time + self.lease_duration * SILENT_LEASE_LIMIT);
+    }
+
+    /// The client has a lease in which to report its open files to the shards.
+    pub fn record_rejoin(&mut self, fenced_client_id: ClientId, now: Duration) {
+        self.pauses.entry(fenced_client_id).and_modify(|end_time| *end_time = now + self.lease_duration);
+    }
+
+    /// Call it when a change lacks space.
+    pub fn end_pauses(&mut self) {
+        self.pauses.clear();
+    }
+
+    pub fn is_paused(&mut self, now: Duration) -> bool {
+        self.pauses.retain(|_, end_time| now < *end_time);
+        !self.pauses.is_empty() && now < self.last_sweep_time + self.lease_duration * MAX_PAUSE_LEASES
+    }
+
+    /// Ignores pauses.
+    pub fn is_due(&self, now: Duration) -> bool {
+        now >= self.last_sweep_time + self.lease_duration / 4
+    }
+
+    /// Clients take turns, from this id on.
+    pub fn get_next_sweeper_id(&self) -> ClientId {
+        ClientId(self.last_sweeper_id.0 + 1)
+    }
+
+    pub fn record_sweep(&mut self, sweeper_id: ClientId, now: Duration) {
+        (self.last_sweeper_id, self.last_sweep_time) = (sweeper_id, now);
+    }
+}
