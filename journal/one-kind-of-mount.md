@@ -45,6 +45,8 @@ On Linux 7.3, with ext4 on a loop device. The crash was `EXT4_IOC_SHUTDOWN` with
 - **"All of `anonymous_dentries.rs` serves upper layers."** Before Linux 6.16, overlayfs also revalidates the nameless dentry of a lower file's origin. That branch stays, in `lookups.rs`.
 - **"Start the watchdog first, and walk to the alias directory before the mount is attached."** The walk has to precede the attachment, or `umount(2)` gets `EBUSY` in the first milliseconds. But a watchdog must not run while the process has a
   descriptor of the mount (`clients/killed-starting-mount-never-exits`). So the walk's requests, which cache no page, are answered before the watchdog starts.
+- **"That order has no other effect."** A FUSE thread [maps its buffer](intermittent-failures.md#eio-from-a-killed-mount) at its first request, and the watchdog's `fork` then made those pages copy-on-write.
+  `writes_to_a_killed_mount_fail_with_a_connection_error` failed in 8 of 8 runs, until the mapping waited for the watchdog.
 
 ## Not built
 

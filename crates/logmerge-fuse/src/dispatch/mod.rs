@@ -219,7 +219,10 @@ impl Adapter {
         let is_synchronous = is_mutation || matches!(kind, RequestKind::Ordinary | RequestKind::Unrestricted);
         let (state, request_id, thread_id) = (&self.state, request.request_id(), request.pid());
         let running_request = state.threads.begin_request(if is_synchronous { thread_id } else { 0 });
-        populate_request_buffer(request);
+        // The `fork` of the watchdog makes the pages fault again.
+        if state.watchdog.has_started() {
+            populate_request_buffer(request);
+        }
         let is_removal = matches!(kind, RequestKind::Removal);
         let finish = move |state: &MountState, result: Result<T>| {
             let context = ReplyContext { state, thread_id };
