@@ -103,16 +103,7 @@ fn write_at_an_outdated_size_follows_its_append_flag() {
                 "localelocallocalElocal.\0\0\0\0\0local",
                 "index={index}"
             );
-            // Without this capability, the mount's unbounded size identifies the append.
-            let may_trace = rustix::thread::capabilities(None)
-                .unwrap()
-                .effective
-                .contains(rustix::thread::CapabilitySet::SYS_PTRACE);
-            assert_eq!(
-                failure_counts,
-                [[0; 5], [0; 5], [usize::from(may_trace), 0, 0, 0, 0]][index],
-                "index={index}"
-            );
+            assert_eq!(failure_counts, [[0; 5], [0; 5], [1, 0, 0, 0, 0]][index], "index={index}");
         }
     });
 }

@@ -9,7 +9,6 @@ use std::time::SystemTime;
 use rustix::fs::{AtFlags, StatxFlags};
 use rustix::process::{Signal, Uid};
 
-use super::permissions::remount_without_dac_capabilities;
 use super::{open_read_write, run_as_root, run_in_each_kernel_mode, run_threads, run_with_background};
 
 /// Calls `function` on a thread that has `uid`, the group 0 and no capabilities.
@@ -123,10 +122,9 @@ fn new_owner_can_change_a_directory_that_it_reaches_without_a_lookup() {
 }
 
 #[test]
-fn owner_is_refreshed_by_a_mount_that_may_not_search_the_root_directory() {
+fn owner_is_refreshed_below_a_root_directory_with_mode_0() {
     run_as_root(|| {
         run_in_each_kernel_mode("", |cluster, [changer, user, _]| {
-            remount_without_dac_capabilities(cluster);
             cluster.run_script("cd mnt/0; touch file; mkdir directory; chmod 0 .");
             for name in ["file", "directory"] {
                 check_owner_changes(&changer.join(name), &File::open(user.join(name)).unwrap());

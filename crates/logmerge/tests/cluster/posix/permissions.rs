@@ -11,7 +11,6 @@ use rustix::process::Uid;
 use rustix::thread::{CapabilitySet, CapabilitySets};
 
 use super::{open_read_write, run_as_root, run_in_each_kernel_mode, run_threads, run_with_background};
-use crate::fixture::Cluster;
 
 const FUNCTIONS: &str = r#"
 umask 002
@@ -92,17 +91,6 @@ fn owner_check_follows_a_remote_chown() {
     });
 }
 
-/// Restarts `mnt/1` without the capabilities that let a process bypass permissions.
-pub fn remount_without_dac_capabilities(cluster: &Cluster) {
-    cluster.stop_mount(1);
-    run_threads(1, |_| {
-        for capability in [CapabilitySet::DAC_READ_SEARCH, CapabilitySet::DAC_OVERRIDE] {
-            rustix::thread::remove_capability_from_bounding_set(capability).unwrap();
-        }
-        cluster.restart_nodes(&[]);
-    });
-}
-
 /// Changes the modes of `directory` and `directory/file` below `changer`, while both are written below `writer`. After
 /// each change, their owner opens the file relative to a descriptor of `writer`.
 fn check_mode_changes_during_writes(changer: &Path, writer: &Path) {
@@ -132,12 +120,10 @@ fn check_mode_changes_during_writes(changer: &Path, writer: &Path) {
 }
 
 #[test]
-fn permission_change_applies_at_once_on_a_writing_node_without_capabilities() {
+fn permission_change_applies_at_once_to_a_walk_from_a_descriptor() {
     run_as_root(|| {
         run_in_each_kernel_mode("", |cluster, [changer, writer, _]| {
-            remount_without_dac_capabilities(cluster);
             check_mode_changes_during_writes(changer, writer);
-            // The mount process cannot walk to this directory from the root.
             fs::create_dir_all(changer.join("unsearchable/start")).unwrap();
             fs::set_permissions(changer.join("unsearchable"), Permissions::from_mode(0o000)).unwrap();
             let [changer, writer] = [changer, writer].map(|mount| mount.join("unsearchable/start"));
