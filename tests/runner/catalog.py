@@ -2,8 +2,10 @@
 """Nextest's list wrapper: adds the scenarios, and each test's variants, to the tests of the `cluster` binary.
 
 A scenario is named AREA/NAME. A variant, TEST@ENVIRONMENT, runs a test on another kernel or file system.
+TEST#INDEX is one of the copies that LOGMERGE_TEST_REPEAT_COUNT asks for.
 """
 
+import os
 import re
 import subprocess
 import sys
@@ -101,9 +103,12 @@ def list_binary_tests(*command: str) -> list[str]:
 def main() -> None:
     command = sys.argv[1:]
     names = list_binary_tests(*command)
-    if "--ignored" not in command:
+    is_cluster_binary = os.environ["CARGO_PKG_NAME"] == "logmerge" and Path(command[0]).match("cluster-*")
+    if is_cluster_binary and "--ignored" not in command:
         names += list_scenarios()
         names += list_variants(names, list_binary_tests(*command, "--ignored"))
+    if repeat_count := int(os.environ.get("LOGMERGE_TEST_REPEAT_COUNT", "0")):
+        names = [f"{name}#{index}" for name in names for index in range(repeat_count)]
     sys.stdout.writelines(f"{name}: test\n" for name in names)
 
 

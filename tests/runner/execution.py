@@ -75,7 +75,7 @@ def record_cost(name: str, seconds: float, exit_status: int) -> None:
 def main() -> None:
     if os.geteuid():
         os.execvp("sudo", ["sudo", "--preserve-env", "env", f"PATH={os.environ['PATH']}", *sys.argv])
-    test_binary, full_name = Path(sys.argv[1]), sys.argv[3]
+    test_binary, full_name = Path(sys.argv[1]), sys.argv[3].partition("#")[0]
     name, _, environment = full_name.partition("@")
     is_real_time = os.environ["NEXTEST_TEST_GROUP"] == REAL_TIME_GROUP
     os.sched_setaffinity(

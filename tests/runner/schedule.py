@@ -76,7 +76,7 @@ def list_real_time_tests() -> list[str]:
 
 
 def build_filter(names: list[str]) -> str:
-    return "test(/^(" + "|".join(names).replace("/", r"\/") + ")$/)"
+    return "test(/^(" + "|".join(names).replace("/", r"\/") + r")(#\d+)?$/)"
 
 
 def print_override(test_filter: str, settings: dict[str, int | str]) -> None:
