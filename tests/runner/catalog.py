@@ -44,8 +44,10 @@ def is_scenario(name: str) -> bool:
 
 
 def read_scenario_source(name: str) -> str:
-    """Includes the source of each scenario that this one runs with other options."""
+    """Includes the source of the programs and other scenarios that this one runs."""
     source = (SCENARIO_DIRECTORY / f"{name}.py").read_text()
+    for file_name in re.findall(r'with_name\("([^"]+)"', source):
+        source += (SCENARIO_DIRECTORY / name).with_name(file_name).read_text()
     return source + "".join(map(read_scenario_source, re.findall(r'run_variant\(\s*"([^"]+)"', source)))
 
 

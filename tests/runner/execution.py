@@ -29,8 +29,9 @@ GUEST_VARIABLES = {
     "linux-6.1-writeback": ["GUEST_KERNEL=stable", "GUEST_WRITEBACK_SECONDS=5"],
     "linux-backports": ["GUEST_KERNEL=backports"],
 }
-XFS_SCRIPT = """truncate --size 64G "$TMPDIR/xfs.img" && mkfs.xfs -q -l size=64m "$TMPDIR/xfs.img" &&
-    mount --mkdir -o loop "$TMPDIR/xfs.img" "$TMPDIR/xfs" && TMPDIR=$TMPDIR/xfs exec "$@" """
+XFS_SCRIPT = """image=$LOGMERGE_SCENARIO_DIRECTORY/xfs.img
+    truncate --size 64G "$image" && mkfs.xfs -q -l size=64m "$image" &&
+    mount -o loop "$image" "$LOGMERGE_SCENARIO_DIRECTORY" && exec "$@" """
 IS_CONTROL = "LOGMERGE_TEST_CONTROL" in os.environ
 
 
@@ -44,7 +45,7 @@ def build_test_command(test_binary: Path, name: str) -> list[str]:
 def build_command(test_binary: Path, name: str, environment: str) -> list[str]:
     command = build_test_command(test_binary, name)
     if environment in GUEST_VARIABLES:
-        variables = ["TMPDIR=/var/tmp", *GUEST_VARIABLES[environment]]
+        variables = ["--unset=LOGMERGE_SCENARIO_DIRECTORY", *GUEST_VARIABLES[environment]]
         return ["env", *variables, f"{ROOT}/scripts/run-in-guest", *command]
     if not is_scenario(name):
         command = [sys.executable, "-S", f"{SCENARIO_DIRECTORY}/fixture/isolated_command.py", *command]
@@ -83,9 +84,11 @@ def main() -> None:
     )
 
     directory = tempfile.mkdtemp(prefix="logmerge-", dir="/var/tmp")
-    # Tests also act as other users.
-    os.chmod(directory, 0o1777)
-    os.environ.update(TMPDIR=directory, PYTHONPATH=str(SCENARIO_DIRECTORY), LOGMERGE_TEST_IS_ISOLATED="1")
+    os.environ.update(
+        LOGMERGE_SCENARIO_DIRECTORY=directory,
+        PYTHONPATH=str(SCENARIO_DIRECTORY),
+        LOGMERGE_TEST_IS_ISOLATED="1",
+    )
     if environment == "ext4":
         os.environ["LOGMERGE_TEST_BINARY"] = str(RUNNER_DIRECTORY / "ext4_cluster.py")
     start_time = time.monotonic()

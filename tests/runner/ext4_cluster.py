@@ -5,7 +5,6 @@ It implements only the commands with which a test starts and stops a cluster.
 """
 
 import argparse
-import fcntl
 import json
 import os
 import signal
@@ -13,33 +12,30 @@ import subprocess
 import sys
 from pathlib import Path
 
-IMAGE_SIZE = "8G"
+# Some tests fill their file system.
+MAX_IMAGE_BYTES = 1 << 30
+UNIT_BYTES = {"MiB": 1 << 20, "GiB": 1 << 30}
+
+
+def create_image(cluster_directory: Path, capacity: str) -> None:
+    cluster_directory.mkdir(exist_ok=True)
+    image_path = cluster_directory / "ext4.img"
+    size_kib = min(int(capacity[:-3]) * UNIT_BYTES[capacity[-3:]], MAX_IMAGE_BYTES) >> 10
+    options = ["-q", "-b4096", "-i4096", "-Oea_inode", "-Enodiscard"]
+    subprocess.run(["mkfs.ext4", *options, image_path, f"{size_kib}k"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(["debugfs", "-w", "-R", "rmdir lost+found", image_path], check=True, capture_output=True)
 
 
 def mount_image(cluster_directory: Path, mount_point: Path) -> None:
+    """With `data=journal`, ext4 accepts unaligned direct I/O, as logmerge does."""
     image_path = cluster_directory / "ext4.img"
-    with open(cluster_directory / "ext4.lock", "w") as lock_file:
-        fcntl.flock(lock_file, fcntl.LOCK_EX)
-        is_new = not image_path.exists()
-        if is_new:
-            command = [
-                "mkfs.ext4",
-                "-q",
-                "-b4096",
-                "-Jsize=16",
-                "-Oea_inode",
-                "-Enodiscard",
-                image_path,
-                IMAGE_SIZE,
-            ]
-            subprocess.run(list(map(str, command)), check=True, stdout=subprocess.DEVNULL)
-        # `mount` reuses the image's loop device, so the mounts share a superblock.
-        subprocess.run(["mount", "--mkdir", "-o", "loop,noinit_itable", image_path, mount_point], check=True)
-        if is_new:
-            (mount_point / "lost+found").rmdir()
+    # `mount` reuses the image's loop device, so the mounts share a superblock. Two at once would not.
+    command = ["mount", "--mkdir", "--options", "loop,noinit_itable,data=journal"]
+    subprocess.run(["flock", cluster_directory, *command, image_path, mount_point], check=True)
 
 
-def start_cluster(directory: Path, mount_count: int) -> None:
+def start_cluster(directory: Path, mount_count: int, capacity: str) -> None:
+    create_image(directory, capacity)
     for index in range(mount_count):
         (directory / f"mount-{index}").mkdir(parents=True, exist_ok=True)
         (directory / f"mount-{index}/log").touch()
@@ -50,11 +46,12 @@ def main() -> None:
     parser = argparse.ArgumentParser(allow_abbrev=False)
     parser.add_argument("--config", type=Path, default=os.environ.get("LOGMERGE_CONFIG"))
     parser.add_argument("--mounts", type=int, default=2)
+    parser.add_argument("--store-capacity", default="1GiB")
     parser.add_argument("--data-directory", type=Path)
     options, arguments = parser.parse_known_args()
     match arguments:
         case ["cluster", "up", directory, *_]:
-            start_cluster(Path(directory), options.mounts)
+            start_cluster(Path(directory), options.mounts, options.store_capacity)
         case ["cluster", "down", directory]:
             subprocess.run(["umount", "--lazy", "--recursive", *Path(directory).glob("mnt/*")])
         case ["mount", mount_point, *_]:
@@ -66,6 +63,8 @@ def main() -> None:
             signal.pause()
         case ["status", *_]:
             print(json.dumps({"healthy": True}))
+        case ["format", "cluster", *_]:
+            create_image(options.config.parent, options.store_capacity)
         case ["format" | "fsck" | "merge", *_]:
             pass
         case _:

@@ -18,9 +18,7 @@ SLOTS_PER_CORE = 4
 # Leases and timeouts run in real time, so the cores must have room for bursts.
 CPU_UTILIZATION = float(os.environ.get("LOGMERGE_TEST_UTILIZATION", "0.75"))
 REAL_TIME_GROUP = "@tool:schedule:real-time"
-REAL_TIME_SOURCE_PATTERN = (
-    r"sched_setaffinity|fixture\.scheduling|SCHED_FIFO|truncation_race\.c|interrupted_reader\.c"
-)
+REAL_TIME_SOURCE_PATTERN = r"sched_setaffinity|fixture\.scheduling|SCHED_FIFO"
 REAL_TIME_RUST_TESTS = [
     "posix::kernel_cache::fuse_threads_return_to_normal_scheduling_after_a_burst",
     "posix::kernel_cache::reply_that_a_starved_caller_applies_late_is_invalidated",

@@ -50,7 +50,8 @@ fn run_in_each_kernel_mode(options: &str, test: impl Fn(&Cluster, &Mounts)) {
     run_in_own_process(|| {
         for kernel_option in ["", "--mount-option --legacy-kernel"] {
             println!("kernel_option={kernel_option:?}");
-            let cluster = Cluster::create_named_directory("logmerge-test-")
+            // The path of a Unix socket has at most 107 bytes.
+            let cluster = Cluster::create_named_directory("")
                 .start_nodes(&format!("--mounts 3 {options} {kernel_option}"));
             test(&cluster, &[0, 1, 2].map(|index| cluster.get_path(format!("mnt/{index}"))));
             cluster.run_command("fsck");
