@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints the part of nextest's configuration that depends on this machine's cores and on costs.txt.
 
-The longest test starts first. A test takes one of nextest's slots for each quarter of a core that it uses.
+The longest test starts first. A test takes one of nextest's slots for each eighth of a core that it uses.
 A real-time test, which starves or pins its own threads, runs on cores that no other test uses.
 """
 
@@ -14,7 +14,7 @@ from dataclasses import dataclass
 
 from catalog import RUNNER_DIRECTORY, list_scenarios, read_scenario_source
 
-SLOTS_PER_CORE = 4
+SLOTS_PER_CORE = 8
 # Leases and timeouts run in real time, so the cores must have room for bursts.
 CPU_UTILIZATION = float(os.environ.get("LOGMERGE_TEST_UTILIZATION", "0.75"))
 REAL_TIME_GROUP = "@tool:schedule:real-time"
@@ -23,7 +23,7 @@ REAL_TIME_RUST_TESTS = [
     "posix::kernel_cache::fuse_threads_return_to_normal_scheduling_after_a_burst",
     "posix::kernel_cache::reply_that_a_starved_caller_applies_late_is_invalidated",
 ]
-CORES_PER_REAL_TIME_TEST = 4
+CORES_PER_REAL_TIME_TEST = 3
 MACHINE_CORES_PER_REAL_TIME_TEST = 16
 SECONDS_PER_PRIORITY = 4
 MAX_PRIORITY = 100
@@ -44,14 +44,14 @@ class Cost:
 # The costs of the tests that costs.txt lacks. The first matching filter applies.
 DEFAULT_COSTS = {
     "test(@linux)": Cost(seconds=200, core_count=4),
-    "binary_id(logmerge::cluster)": Cost(seconds=30, core_count=0.5),
-    "all()": Cost(seconds=0, core_count=0.5),
+    "binary_id(logmerge::cluster)": Cost(seconds=30, core_count=0.6),
+    "all()": Cost(seconds=0, core_count=1),
 }
 
 
 def read_costs() -> dict[str, Cost]:
     rows = map(str.split, (RUNNER_DIRECTORY / "costs.txt").read_text().splitlines())
-    return {name: Cost(float(seconds), float(core_count)) for name, seconds, core_count in rows}
+    return {name: Cost(float(seconds), float(core_count)) for name, seconds, core_count, *_ in rows}
 
 
 def count_real_time_slots() -> int:
@@ -70,7 +70,7 @@ def list_real_time_tests() -> list[str]:
     scenarios = [
         name for name in list_scenarios() if re.search(REAL_TIME_SOURCE_PATTERN, read_scenario_source(name))
     ]
-    return scenarios + REAL_TIME_RUST_TESTS
+    return [name + suffix for name in scenarios + REAL_TIME_RUST_TESTS for suffix in ("", "@ext4")]
 
 
 def build_filter(names: list[str]) -> str:
