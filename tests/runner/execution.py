@@ -32,6 +32,8 @@ GUEST_VARIABLES = {
 XFS_SCRIPT = """image=$LOGMERGE_SCENARIO_DIRECTORY/xfs.img
     truncate --size 64G "$image" && mkfs.xfs -q -l size=64m "$image" &&
     mount -o loop "$image" "$LOGMERGE_SCENARIO_DIRECTORY" && exec "$@" """
+# Linux divides the CPU time among sessions first, and some fixtures give each node a session.
+SESSION_COMMAND = ["setsid", "setpriv", "--pdeathsig", "TERM"]
 IS_CONTROL = "LOGMERGE_TEST_CONTROL" in os.environ
 
 
@@ -92,7 +94,7 @@ def main() -> None:
     if environment == "ext4":
         os.environ["LOGMERGE_TEST_BINARY"] = str(RUNNER_DIRECTORY / "ext4_cluster.py")
     start_time = time.monotonic()
-    exit_status = subprocess.call(build_command(test_binary, name, environment))
+    exit_status = subprocess.call([*SESSION_COMMAND, *build_command(test_binary, name, environment)])
     record_cost(full_name, time.monotonic() - start_time, exit_status)
 
     expectations = {} if IS_CONTROL else read_expected_failures()
