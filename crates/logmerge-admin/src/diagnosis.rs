@@ -24,10 +24,16 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             "Some blocks have no intact replica. Keep any replaced disks, and run `logmerge fsck --read-data`.".into(),
         );
     }
+    if status.verifying_blocks {
+        problems.push(
+            "After the upgrade, every block is compared with its reference once. That needs all stores. Until it ends, \
+             replace no disk.".into(),
+        );
+    }
     if status.waiting_for_stores {
         problems.push(
             "Commits are blocked, and so are reads: the servers have restarted, and too few stores have confirmed that \
-             their log is current. Start the stores below.".into(),
+             their log is current. The figures above may be outdated. Start the stores below.".into(),
         );
     } else if status.unwritable_groups > 0 {
         problems.push(format!(

@@ -33,20 +33,29 @@ impl AdminClient {
     }
 
     pub async fn get_status(&self) -> anyhow::Result<ClusterStatus> {
-        match self.call_leader(ServerRequest::GetStatus).await? {
+        self.request_status(ServerRequest::GetStatus).await
+    }
+
+    /// For display only. Also returns while the leader is `waiting_for_stores`, when its figures may be outdated.
+    pub async fn get_unverified_status(&self) -> anyhow::Result<ClusterStatus> {
+        self.request_status(ServerRequest::GetUnverifiedStatus).await
+    }
+
+    async fn request_status(&self, request: ServerRequest) -> anyhow::Result<ClusterStatus> {
+        match self.call_leader(request).await? {
             ServerResponse::Status(status) => Ok(*status),
             response => bail!("unexpected response to GetStatus (response={response:?})"),
         }
     }
 
-    /// Returns the first status that satisfies `condition`.
+    /// Returns the first verified status that satisfies `condition`, which also sees the others.
     pub async fn wait_for_status(
         &self,
         mut condition: impl FnMut(&ClusterStatus) -> bool,
     ) -> anyhow::Result<ClusterStatus> {
         loop {
-            let status = self.get_status().await?;
-            if condition(&status) {
+            let status = self.get_unverified_status().await?;
+            if condition(&status) && !status.waiting_for_stores {
                 return Ok(status);
             }
             tokio::time::sleep(POLL_INTERVAL).await;
@@ -149,9 +158,11 @@ impl AdminClient {
         let warning_delay = LEADER_WARNING_DELAY.min(self.request_timeout);
         let monitor_leader = async {
             loop {
-                if let Err(error) = self.call_with_timeout(ServerRequest::GetStatus, warning_delay).await {
+                if let Err(error) =
+                    self.call_with_timeout(ServerRequest::GetUnverifiedStatus, warning_delay).await
+                {
                     warn(error);
-                    self.get_status().await?;
+                    self.get_unverified_status().await?;
                 }
                 tokio::time::sleep(warning_delay).await;
             }

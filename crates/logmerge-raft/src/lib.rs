@@ -65,6 +65,9 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// Called before the replay of a log of an earlier format version.
     fn set_replay_rules(&mut self, _rules: ReplayRules) {}
 
+    /// Called after that replay, unless format version 3 is known to have been the first to serve.
+    fn mark_version_2_origin(&mut self) {}
+
     /// Returns the evidence that this state differs from the leader's. The replica then stops, and delivers no more outputs.
     fn get_divergence(&self) -> Option<&str> {
         None

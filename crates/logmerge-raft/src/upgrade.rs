@@ -70,7 +70,11 @@ fn replay_entries<S: StateMachine>(
     let replica = ReplicaState::new(environment);
     replica.replace_state(snapshot, || ());
     entries.into_iter().try_for_each(|entry| replica.apply_entry(entry, || ()).map(drop))?;
-    Ok(replica.replace_state(AppliedState::default(), || ()))
+    let mut applied = replica.replace_state(AppliedState::default(), || ());
+    if applied.generations.served.first().is_none_or(|served| served.generation > 1) {
+        applied.state.mark_version_2_origin();
+    }
+    Ok(applied)
 }
 
 /// `storage` is the coordinator's, and its log ends with the first entries of the new generation.

@@ -137,6 +137,8 @@ pub enum Command {
     EvictClient(ClientId),
     /// `EvictClient`, for every client so far. Output: `Done`.
     EvictAllClients,
+    /// Clears `needs_block_verification`. Output: `Done`.
+    FinishBlockVerification,
 }
 
 impl Command {
@@ -185,6 +187,8 @@ pub struct ClusterState {
     limits: Limits,
     evictions: clients::Evictions,
     digests: digest::Digests,
+    /// A store may have missed a restore under format version 1 or 2, and hold wrong blocks under live ids.
+    pub needs_block_verification: bool,
 }
 
 impl StateMachine for ClusterState {
@@ -220,6 +224,10 @@ impl StateMachine for ClusterState {
             ReplayRules::Version2 => CutLimit::Version2,
             ReplayRules::Version3 => CutLimit::Version3,
         };
+    }
+
+    fn mark_version_2_origin(&mut self) {
+        self.needs_block_verification = true;
     }
 
     fn get_divergence(&self) -> Option<&str> {
@@ -295,6 +303,7 @@ impl ClusterState {
             Command::CheckDigest(digest) => self.digests.check_digest(self.applied_index, digest),
             Command::EvictClient(client_id) => self.evict_client(client_id),
             Command::EvictAllClients => self.evict_all_clients(),
+            Command::FinishBlockVerification => self.needs_block_verification = false,
         }
         Ok(Output::Done)
     }

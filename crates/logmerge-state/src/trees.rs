@@ -129,6 +129,10 @@ impl ClusterState {
         self.trees.by_id.iter().map(|(tree_id, tree)| (*tree_id, &**tree))
     }
 
+    pub fn get_log_tree(&self, tree_id: TreeId) -> Option<&LogTree> {
+        self.trees.by_id.get(&tree_id).map(|tree| &**tree)
+    }
+
     /// Returns the unretired cuts, oldest first.
     pub fn get_cuts(&self) -> impl DoubleEndedIterator<Item = &Cut> {
         self.trees.cuts.values()

@@ -50,20 +50,28 @@ pub enum StoreRequest {
     ReadRange { id: BlockId, bytes: std::ops::Range<u32> },
     /// A `Fetch` that is answered by `Checksums`, in request order.
     FetchChecksums { generation_nonce: u64, ids: Vec<BlockId> },
+    /// Servers only. Invalidates the stored blocks that differ from these references. Answered by `Verified`.
+    Verify { generation_nonce: u64, blocks: Vec<BlockRef> },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum StoreResponse {
     /// `is_epoch_stale` is set if the group has a higher epoch in the store's map than in the request.
-    Durable { is_epoch_stale: bool },
+    Durable {
+        is_epoch_stale: bool,
+    },
     /// `map_epoch` tells a reader whether a miss may be due to its own map being old.
-    Blocks { map_epoch: u64, results: Vec<ReadResult> },
+    Blocks {
+        map_epoch: u64,
+        results: Vec<ReadResult>,
+    },
     /// The blocks that the store holds, less those known to be corrupt.
     BlockIndexes(Vec<RoaringBitmap>),
     /// Not verified. `None` after any failure, whose cause a `Read` reports.
     BlockRange(Option<Bytes>),
     /// `None` for a block that is absent, corrupt or unreadable.
     Checksums(Vec<Option<u64>>),
+    Verified,
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -350,7 +350,7 @@ impl TestCluster {
     }
 
     pub async fn get_status(&self) -> ClusterStatus {
-        match self.call_leader(ServerRequest::GetStatus).await {
+        match self.call_leader(ServerRequest::GetUnverifiedStatus).await {
             ServerResponse::Status(status) => *status,
             response => panic!("unexpected response to GetStatus (response={response:?})"),
         }

@@ -322,6 +322,26 @@ async fn stop_nodes(cluster: &TestCluster, nodes: &[NodeId]) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn statfs_waits_until_the_stores_have_verified_the_restarted_servers() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    let client = connect_client(&cluster).await;
+    commit_file(&client, "file").await;
+    cluster.merge_and_wait().await;
+    sleep(LEASE).await;
+    let expected_bytes = client.get_usage().await.unwrap().space.available_bytes;
+    stop_nodes(&cluster, &[SERVERS, STORES].concat()).await;
+    start_servers(&cluster, &[0, 1, 2]).await;
+    let status = cluster.get_status().await;
+    assert_eq!((status.waiting_for_stores, status.space.available_bytes), (true, expected_bytes));
+
+    let mut usage = std::pin::pin!(client.get_usage());
+    assert!(timeout(LEASE / 2, &mut usage).await.is_err());
+    start_stores(&cluster).await;
+    // A restarted store counts its dead blocks until it has read the ledger.
+    assert!(usage.await.unwrap().space.available_bytes.abs_diff(expected_bytes) < FILE_BYTES as u64);
+}
+
+#[tokio::test(start_paused = true)]
 async fn servers_on_old_disks_serve_no_client_and_overwrite_no_current_disk_while_the_stores_are_down() {
     let (cluster, [old_disks, disks]) = stop_with_outdated_survivor().await;
     start_on_disks(&cluster, &old_disks).await;

@@ -58,6 +58,9 @@ pub enum ServerRequest {
 
     /// Answered by `Status`.
     GetStatus,
+    /// For diagnosis only: a `GetStatus` that a leader also answers while it is `waiting_for_stores`, from a state that
+    /// may be that of old disks.
+    GetUnverifiedStatus,
     /// Administrators. Answered by `Done`.
     SetMergePaused(bool),
     /// Administrators. Makes a cut. Answered by `Cut`.

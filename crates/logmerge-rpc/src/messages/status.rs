@@ -18,6 +18,8 @@ pub struct ClusterStatus {
     pub leader: Option<u32>,
     /// The servers have restarted, and serve no client until more stores have confirmed that their log is current.
     pub waiting_for_stores: bool,
+    /// After an upgrade, the stores' blocks are being compared with their references.
+    pub verifying_blocks: bool,
     /// The leader's `lease` setting.
     pub lease_seconds: f64,
     /// How far the latest file time is ahead of the leader's clock.

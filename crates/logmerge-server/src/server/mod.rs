@@ -1,5 +1,6 @@
 //! A server process: its Raft replica, its listener, and the services that it runs during each term as leader.
 
+mod block_verification;
 mod context;
 mod health;
 mod leader;
@@ -267,6 +268,7 @@ impl Node {
                 leader.roster.monitor_members(),
                 leader.shards.maintain_map(),
                 leader.repair_placement(),
+                leader.verify_blocks(),
                 leader.monitor_server_lag(),
                 leader.monitor_quorum_round_trip(),
                 leader.probe_reporting_stores(),

@@ -58,12 +58,16 @@ impl Leader {
                     scan_group_sizes(self.leadership.read(ClusterState::clone)).await;
             }
             let state = self.leadership.read(ClusterState::clone);
-            let changes = match self.detect_membership_change(&state) {
+            let mut changes = match self.detect_membership_change(&state) {
                 Some(change) => vec![change],
                 None => create_planner(&state)
                     .with_unwritable_stores(self.list_unwritable_stores())
                     .plan_changes(&self.get_reconciled_epochs(), &group_sizes),
             };
+            if state.needs_block_verification {
+                // A leaving store may have the only copies that match their references.
+                changes.retain(|change| !matches!(change, PlacementChange::FinishMove { .. }));
+            }
             if !changes.is_empty() {
                 self.propose_changes(&state, changes).await?;
             }

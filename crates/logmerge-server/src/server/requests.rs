@@ -20,7 +20,7 @@ const FORMER_ADDRESS_DELAY_LEASES: u32 = 6;
 pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
-        GetClusterMap | GetStatus | GetRotationState => return Ok(()),
+        GetClusterMap | GetStatus | GetUnverifiedStatus | GetRotationState => return Ok(()),
         RegisterStore { .. } | ReportStore(_) | ExchangePosition { .. } => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin, Role::Server],
@@ -108,7 +108,7 @@ impl Node {
                 self.context.check_probe(&probe)?;
                 Ok(ServerResponse::ProbeAnswer(self.context.answer_probe(&probe).await))
             }
-            (ServerRequest::GetStatus, None)
+            (ServerRequest::GetUnverifiedStatus, None)
                 if let Some(witnesses) = self.get_witnesses()
                     && witnesses.leadership.needs_verification() =>
             {
@@ -203,7 +203,7 @@ impl Leader {
             ServerRequest::Worker(request) => {
                 ServerResponse::Worker(self.merge_scheduler.handle_request(request).await?)
             }
-            ServerRequest::GetStatus => {
+            ServerRequest::GetStatus | ServerRequest::GetUnverifiedStatus => {
                 self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
                 ServerResponse::Status(Box::new(
                     self.build_status(&self.leadership.read(ClusterState::clone)),

@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use super::health::StoreHealth;
 use super::{Leader, Member, Node, Witnesses};
 use crate::ClusterState;
+use crate::session::compute_available_bytes;
 
 /// Returns the figures that the replicated state holds.
 fn build_replicated_status(state: &ClusterState, environment: &Environment) -> ClusterStatus {
@@ -36,7 +37,7 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
         space: SpaceStatus {
             used_bytes: state.get_used_bytes(),
             capacity_bytes: state.get_capacity_bytes(),
-            available_bytes: 0,
+            available_bytes: compute_available_bytes(state, &environment.settings),
         },
         merge: MergeStatus {
             progress: state.round.get_progress(),
@@ -54,6 +55,7 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
             .iter()
             .filter(|group| !group.leaving_stores.is_empty())
             .count() as u64,
+        verifying_blocks: state.needs_block_verification,
         ledger_version: state.ledger.version(),
         last_rollback_time: state.get_last_rollback_time(),
         ..ClusterStatus::default()
@@ -192,6 +194,7 @@ impl Leader {
                 caught_up: health.is_some_and(|health| {
                     health.is_reachable() && !health.lacks_blocks() && !health.misses_writes()
                 }) && report.write_error.is_none()
+                    && !state.needs_block_verification
                     && groups.all(|group| group.epoch <= report.reconciled_epoch),
                 used_bytes: report.used_bytes,
                 reconciled_version: report.reconciled_version,

@@ -13,6 +13,7 @@ use std::time::Duration;
 use logmerge_format::ClientId;
 use logmerge_rpc::messages::{BacklogStatus, Credit, CreditKind, CreditRefusal, ServerMessage};
 use logmerge_runtime::Settings;
+use logmerge_state::ClusterState;
 use tokio::time::Instant;
 
 /// Stored bytes per byte of credit, by kind: an item has a log copy, one refused rewrite and a main tree copy,
@@ -61,7 +62,24 @@ pub(super) struct ClusterLoad {
     pub is_merge_paused: bool,
 }
 
+/// Returns the space for file data according to the replicated state, without the stores' reports.
+pub(crate) fn compute_available_bytes(state: &ClusterState, settings: &Settings) -> u64 {
+    ClusterLoad::new(state, compute_parent_leaf_bytes(settings)).get_available_bytes(CreditKind::Data)
+}
+
 impl ClusterLoad {
+    /// Without the stores' reports.
+    pub fn new(state: &ClusterState, parent_leaf_bytes: u64) -> Self {
+        Self {
+            parent_leaf_bytes,
+            backlog: state.get_backlog_status(),
+            used_bytes: state.get_used_bytes(),
+            stored_bytes: 0,
+            capacity_bytes: state.get_capacity_bytes(),
+            is_merge_paused: state.is_merge_paused(),
+        }
+    }
+
     fn get_unmerged_bytes(&self) -> u64 {
         self.backlog.bytes + self.backlog.active_bytes
     }

@@ -33,7 +33,7 @@ use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
-pub(crate) use self::admission::{compute_cut_limit, compute_merge_reserve};
+pub(crate) use self::admission::{compute_available_bytes, compute_cut_limit, compute_merge_reserve};
 use self::lease::{Lease, SharedLease};
 use self::relay_policy::RelayPolicy;
 use self::soft_state::SoftState;
@@ -103,14 +103,7 @@ impl Context {
     fn create_load_reader(&self) -> impl FnOnce(&ClusterState) -> ClusterLoad + use<> {
         let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
         let parent_leaf_bytes = admission::compute_parent_leaf_bytes(&self.environment.settings);
-        move |state| ClusterLoad {
-            parent_leaf_bytes,
-            backlog: state.get_backlog_status(),
-            used_bytes: state.get_used_bytes(),
-            stored_bytes,
-            capacity_bytes: state.get_capacity_bytes(),
-            is_merge_paused: state.is_merge_paused(),
-        }
+        move |state| ClusterLoad { stored_bytes, ..ClusterLoad::new(state, parent_leaf_bytes) }
     }
 
     fn get_lease(&self, client_id: ClientId) -> Option<SharedLease> {

@@ -5,6 +5,7 @@ mod connection;
 mod read;
 mod replicate;
 mod segment_writer;
+mod verify;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};

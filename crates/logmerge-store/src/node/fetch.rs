@@ -1,7 +1,8 @@
 //! Copies missing and corrupt blocks from peers, at `repair_rate`.
 //!
 //! A store that missed a restore under format version 2 has abandoned blocks under live ids, and only a tree's references
-//! show which contents are right. So a block is not copied while two peers have different contents for it.
+//! show which contents are right. Until the leader has compared the two, and while such a store is down, wrong copies remain.
+//! So a block is not copied while two peers have different contents for it.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};

@@ -104,7 +104,7 @@ impl NodeState {
     async fn check_registered_capacity(&self) {
         while let Some(refusal) = &self.storage.lowered_capacity_refusal {
             if let Ok(ServerResponse::Status(status)) =
-                self.server_client.call(ServerRequest::GetStatus).await
+                self.server_client.call(ServerRequest::GetUnverifiedStatus).await
             {
                 let store = status.stores.iter().find(|store| store.index == self.store_id);
                 if store.is_some_and(|store| store.capacity_bytes > self.storage.get_capacity_bytes()) {

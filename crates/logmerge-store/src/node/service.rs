@@ -5,7 +5,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use logmerge_format::BlockId;
-use logmerge_rpc::{Listener, Service};
+use logmerge_rpc::{Listener, Role, Service};
 use tokio::task::JoinSet;
 
 use super::NodeState;
@@ -13,6 +13,7 @@ use crate::protocol::{
     Block, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse,
     StoreResult,
 };
+use crate::storage::BlockStorage;
 
 const MAX_CONCURRENT_REQUESTS: usize = 128;
 /// A last resort, since a reader hedges.
@@ -28,7 +29,10 @@ pub(super) async fn serve_connections(state: Arc<NodeState>, listener: &mut List
             if incoming.service == Service::Witness {
                 return incoming.serve_requests(1, |request| state.handle_witness_request(request)).await;
             }
-            incoming.serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, request)).await;
+            let role = incoming.role;
+            incoming
+                .serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, role, request))
+                .await;
         });
     }
 }
@@ -42,7 +46,7 @@ fn check_id_count(id_count: usize, max_count: usize) -> Result<(), RequestError>
     Ok(())
 }
 
-async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult {
+async fn handle_request(state: &NodeState, role: Role, request: StoreRequest) -> StoreResult {
     state.check_index()?;
     let build_response =
         |results| StoreResponse::Blocks { results, map_epoch: state.highest_epoch.load(Ordering::SeqCst) };
@@ -79,6 +83,17 @@ async fn handle_request(state: &NodeState, request: StoreRequest) -> StoreResult
             state.check_generation(generation_nonce)?;
             let results = read_blocks(state, ids, state.get_lease()).await?;
             Ok(StoreResponse::Checksums(results.iter().map(ReadResult::get_checksum).collect()))
+        }
+        StoreRequest::Verify { .. } if role != Role::Server => {
+            Err(RequestError::Invalid(format!("only a server may verify blocks (role={role:?})")))
+        }
+        StoreRequest::Verify { generation_nonce, blocks } => {
+            state.check_generation(generation_nonce)?;
+            check_id_count(blocks.len(), MAX_READ_BLOCKS)?;
+            let verify_blocks = move |storage: &BlockStorage| {
+                blocks.iter().try_for_each(|block| storage.verify_reference(*block))
+            };
+            state.storage.run_blocking(verify_blocks).await.map(|()| StoreResponse::Verified)
         }
         StoreRequest::ReadRange { id, bytes } => {
             Ok(StoreResponse::BlockRange(state.storage.read_range(id, bytes).await))

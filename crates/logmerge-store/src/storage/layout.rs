@@ -237,6 +237,19 @@ impl ZoneFile {
         self.write_bytes(zone_index, 0, &encode_with_checksum(&header))
     }
 
+    /// Returns the unverified checksum of the record at `location`, without reading its block.
+    pub fn read_record_checksum(&self, location: Location, generation: u64) -> io::Result<u64> {
+        let bytes = self.read_bytes(location.zone_index, location.offset, RECORD_HEADER_BYTES)?;
+        Ok(RecordHeader::read_from_bytes(&bytes).expect("the length is that of a header").checksum
+            ^ generation)
+    }
+
+    /// Makes the record at `location` fail its verification for good.
+    pub fn invalidate_record(&self, location: Location) -> io::Result<()> {
+        self.write_bytes(location.zone_index, location.offset, &[!BLOCK_FORMAT_VERSION])?;
+        self.file.sync_data()
+    }
+
     /// Writes the header of a zone that holds no needed record. An unreadable page can only be replaced as a whole.
     pub fn reset_zone(&self, zone_index: u32, header: ZoneHeader) -> io::Result<()> {
         let mut page = encode_with_checksum(&header);

@@ -30,7 +30,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use logmerge_format::{BlockId, SegmentId};
+use logmerge_format::{BlockId, BlockRef, SegmentId};
 use logmerge_runtime::{Counter, Disk, Metrics};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use roaring::RoaringBitmap;
@@ -213,6 +213,30 @@ impl BlockStorage {
                 };
             }
         }
+    }
+
+    /// Makes the stored block corrupt if it is intact but differs from `reference`, so that a peer's copy replaces it. Blocks.
+    pub fn verify_reference(&self, reference: BlockRef) -> Result<(), RequestError> {
+        let locate_block = || self.index.lock().locate_block(reference.id);
+        let Some((entry, generation)) = locate_block() else { return Ok(()) };
+        if self.file.read_record_checksum(entry.location, generation).ok() == Some(reference.checksum) {
+            return Ok(());
+        }
+        // Only compaction moves a record or frees its zone.
+        let _appender = lock_appender(&self.compaction_appender)?;
+        if let Some((entry, _)) = locate_block()
+            && self
+                .read_block(reference.id)
+                .get_checksum()
+                .is_some_and(|checksum| checksum != reference.checksum)
+        {
+            // At a restart, an intact record would take precedence over its replacement.
+            self.file.invalidate_record(entry.location)?;
+            let error =
+                io::Error::other("the block differs from its reference; the store has missed a restore");
+            self.mark_corrupt(&mut self.index.lock(), reference.id, entry.location, Some(&error));
+        }
+        Ok(())
     }
 
     /// Records a failed read. Returns false if the block has left `location`, whose zone may have been reused.

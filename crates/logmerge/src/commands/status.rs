@@ -56,7 +56,8 @@ pub async fn run(
     }
     let transport = options.create_admin_transport()?;
     let (admin, settings) = (AdminClient::new(transport.clone(), timeout), &transport.config().settings);
-    let result = if wait { wait_until_healthy(&admin, settings).await } else { admin.get_status().await };
+    let result =
+        if wait { wait_until_healthy(&admin, settings).await } else { admin.get_unverified_status().await };
     if json && let Err(error) = &result {
         let error = error.to_string();
         print_json(

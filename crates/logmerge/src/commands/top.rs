@@ -56,7 +56,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     };
     if arguments.paths {
         // Unlike `connect`, this fails if there is no leader.
-        monitor.admin.get_status().await?;
+        monitor.admin.get_unverified_status().await?;
         monitor.file_system =
             Some(FileSystem::connect(transport, Options::for_mount(format_node_name("top"))).await?);
     }
@@ -111,9 +111,9 @@ impl Monitor {
     }
 
     async fn build_report(&mut self, interval: Duration) -> anyhow::Result<String> {
-        let (previous, start_time) = (self.admin.get_status().await?, Instant::now());
+        let (previous, start_time) = (self.admin.get_unverified_status().await?, Instant::now());
         tokio::time::sleep(interval).await;
-        let status = self.admin.get_status().await?;
+        let status = self.admin.get_unverified_status().await?;
         let elapsed_seconds = start_time.elapsed().as_secs_f64();
         let compute_rate = |get_total: fn(&ClusterStatus) -> u64| {
             (get_total(&status).saturating_sub(get_total(&previous)) as f64 / elapsed_seconds).ceil() as u64

@@ -1,22 +1,30 @@
 //! The data directories of clusters of the released format versions, which every later version must open.
 //!
-//! Each archive has a main tree, finalized trees and the active trees of killed mounts, a Raft snapshot with later
+//! Each `format-N` archive has a main tree, finalized trees and the active trees of killed mounts, a Raft snapshot with later
 //! log entries, and a listing of the files. It has no credentials. That of version 2 also has ACLs, and the receipts of
 //! forwarded appends.
+//!
+//! `tests/data/record-log` writes the `small-stores` archives, in which the cut limit decides outcomes. Their `events` are
+//! the outcomes that the last serving build logged.
 
 use rustix::process::Signal;
+use serde_json::Value;
 
-use crate::fixture::Cluster;
+use crate::fixture::{Cluster, wait_until};
 
 /// Prints every name, attribute and checksum of the current directory.
 const LIST_FILES: &str = r"export LC_ALL=C
     find . -printf '%p %y %i %m %U:%G %n %s %T@ %C@ %l\n' | sort
     find . -type f -exec sha256sum {} + | sort
-    getfacl --skip-base --numeric extents merged/empty";
+    [[ ! -e extents ]] || getfacl --skip-base --numeric extents merged/empty";
 const XATTR_NAME: &str = "user.origin";
 
 fn get_archive_path(format_version: u8) -> String {
     format!("{}/tests/data/format-{format_version}.tar.gz", env!("CARGO_MANIFEST_DIR"))
+}
+
+fn get_log_archive_path(name: &str) -> String {
+    format!("{}/tests/data/small-stores-{name}.tar.xz", env!("CARGO_MANIFEST_DIR"))
 }
 
 fn list_files(cluster: &Cluster, mount_index: u32) -> String {
@@ -89,16 +97,132 @@ fn cluster_of_format_version_2_opens_whole_and_merges() {
     check_stored_cluster(2);
 }
 
-fn check_stored_cluster(format_version: u8) {
-    let archive_path = get_archive_path(format_version);
+#[test]
+fn cluster_of_format_version_3_opens_whole_and_merges() {
+    check_stored_cluster(3);
+}
+
+#[test]
+fn log_of_format_version_1_replays_with_its_outcomes() {
+    check_recorded_log("1");
+}
+
+#[test]
+fn log_of_format_version_2_replays_with_its_outcomes() {
+    check_recorded_log("2");
+}
+
+#[test]
+fn log_of_format_version_3_replays_with_its_outcomes() {
+    check_recorded_log("3");
+}
+
+#[test]
+fn log_on_which_version_3_has_only_started_replays_with_the_outcomes_of_version_2() {
+    check_recorded_log("2-started-3");
+}
+
+#[test]
+fn log_of_version_2_on_which_version_3_has_served_replays_with_the_outcomes_of_version_3() {
+    check_recorded_log("2-served-3");
+}
+
+#[test]
+fn servers_that_diverged_under_version_3_all_get_the_state_of_its_leader() {
+    check_recorded_log("2-diverged-3");
+}
+
+#[test]
+fn wrong_blocks_of_a_store_that_missed_a_restore_under_version_2_are_replaced() {
+    let cluster = extract_archive(&get_log_archive_path("2-missed-restore")).start_nodes("--mounts 1");
+    cluster.run_command("status --wait");
+    cluster.run_script("grep -q 'differs from its reference' store-2/log");
+    cluster.run_command("cluster down .");
+    // Only store 2 keeps its blocks.
+    cluster.run_script("rm store-[01]/data/*");
+    cluster.restart_nodes(&[]);
+    cluster.run_command("fsck --read-data");
+    assert!(
+        list_files(&cluster, 0) == cluster.run_script("cat listing"),
+        "the files differ from the listing"
+    );
+}
+
+#[test]
+fn nodes_that_cannot_join_leave_directories_of_an_earlier_version_unchanged() {
+    let cluster = extract_archive(&get_archive_path(3));
+    // A store closes the zones that were open at its crash, as every version does.
+    let hash_files = || cluster.run_script("sha256sum server-*/data/* store-*/data/{identity,log-position}");
+    let expected_hashes = hash_files();
+    // Server 2 stays down, so no generation forms.
+    let nodes = [("server", 0), ("server", 1), ("store", 0)].map(|(role, index)| {
+        let log = std::fs::File::create(cluster.get_path(format!("{role}-{index}/log"))).unwrap();
+        let mut command =
+            cluster.create_command(&format!("{role} --index {index} --data-directory {role}-{index}/data"));
+        scopeguard::guard(command.stderr(log).spawn().unwrap(), |mut child| {
+            child.kill().unwrap();
+            child.wait().unwrap();
+        })
+    });
+    for node in ["server-0", "server-1"] {
+        wait_until(|| cluster.run_script(&format!("cat {node}/log")).contains("no leader"));
+    }
+    drop(nodes);
+    assert_eq!(hash_files(), expected_hashes);
+}
+
+/// Returns the events of the applied commands in `log`, without their times.
+fn parse_events(log: &str) -> Vec<Value> {
+    let lines = log.lines().filter(|line| line.contains(r#""raft_index""#));
+    let mut events = Vec::from_iter(lines.map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    events.iter_mut().for_each(|event| event["timestamp"] = Value::Null);
+    events
+}
+
+fn check_recorded_log(name: &str) {
+    let cluster = extract_archive(&get_log_archive_path(name));
+    let mut command = cluster.create_command("cluster up . --mounts 1");
+    assert!(command.env("RUST_LOG", "info,logmerge::event=debug").status().unwrap().success());
+    let expected_listing = cluster.run_script("cat listing");
+    assert!(list_files(&cluster, 0) == expected_listing, "the files differ from the listing");
+
+    let expected_events = parse_events(&cluster.run_script("cat events"));
+    let log =
+        cluster.run_script("cat $(grep -l 'replaying a log of an earlier format version' server-*/log)");
+    let mut events = parse_events(&log);
+    events.retain(|event| {
+        event["raft_index"].as_u64() <= expected_events.last().unwrap()["raft_index"].as_u64()
+    });
+    assert_eq!(events, expected_events);
+
+    cluster.run_command("fsck --read-data");
+    cluster.run_command("merge resume");
+    cluster.run_command("merge wait");
+    let leader = format!("server-{}", cluster.get_status_number("leader"));
+    cluster.run_command("status --wait");
+    cluster.send_signal(&leader, Signal::KILL);
+    cluster.stop_mount(0);
+    cluster.run_command("cluster up . --mounts 1");
+    assert!(
+        list_files(&cluster, 0) == expected_listing,
+        "the files differ from the listing under another leader"
+    );
+    cluster.run_command("fsck --read-data");
+}
+
+fn extract_archive(archive_path: &str) -> Cluster {
     let cluster = Cluster::create_directory();
     let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
-    cluster
-        .run_script(&format!(r"tar -xzf '{archive_path}'; sed -Ei 's/127[.0-9]+:/{host}:/g' cluster.toml"));
+    cluster.run_script(&format!(r"tar -xf '{archive_path}'; sed -Ei 's/127[.0-9]+:/{host}:/g' cluster.toml"));
     let config = logmerge_runtime::ClusterConfig::load(&cluster.get_path("cluster.toml"), &[]).unwrap();
     logmerge_rpc::ClusterCredentials::generate(config.cluster_id)
         .save(&config.credentials_directory)
         .unwrap();
+    cluster
+}
+
+fn check_stored_cluster(format_version: u8) {
+    let cluster = extract_archive(&get_archive_path(format_version));
     cluster.run_command("cluster up . --mounts 2");
     assert!(
         cluster.get_status_number("backlog.trees") >= 2 && cluster.get_status_number("main_tree.height") >= 2
