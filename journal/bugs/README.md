@@ -310,6 +310,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A store that `cluster up` added gave no capacity](operator-cluster-up-added-store-adds-no-capacity.md) | `operator/cluster-up-added-store-adds-no-capacity` |
 | [`cluster up` did not restart a node that was still stopping](operator-cluster-up-misses-stopping-node.md) | `operator/cluster-up-misses-stopping-node` |
 | [`status --wait` and a new mount failed right after `credentials rotate`](operator-commands-fail-after-rotation.md) | `operator/commands-fail-after-rotation` |
+| [`df` showed 0 bytes available after a restart of all servers](operator-df-shows-no-space-before-verification.md) |  |
 | [A discard left files unrepaired, and named only the first](operator-discard-names-one-unrepaired-file.md) | `operator/discard-names-one-unrepaired-file` |
 | [`discard-lost-metadata` did not name files whose data became zeros](operator-discard-ranges-omit-zeroed-files.md) | `operator/discard-ranges-omit-zeroed-files` |
 | [A discard succeeded although its last scan had read nothing](operator-discard-succeeds-after-incomplete-scan.md) | `operator/discard-succeeds-after-incomplete-scan` |
