@@ -5,8 +5,8 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use logmerge_fs::{
-    AttributeChanges, Attributes, File, FileSystem, FileType, InodeNumber, Result, TimeChange, Timestamp,
-    XattrMode,
+    AttributeChanges, Attributes, Error, File, FileSystem, FileType, InodeNumber, Result, TimeChange,
+    Timestamp, XattrMode,
 };
 
 use crate::Target;
@@ -27,6 +27,10 @@ impl LibraryTarget {
     /// `root` is the path of the directory that the model describes.
     pub fn new(clients: Vec<FileSystem>, root: impl Into<PathBuf>) -> Self {
         Self { clients, root: root.into(), files: BTreeMap::new() }
+    }
+
+    fn get_file(&self, handle: usize) -> Result<&(FileSystem, File)> {
+        self.files.get(&handle).ok_or(Error::from_errno(libc::EBADF))
     }
 
     async fn resolve_parent<'a>(
@@ -64,8 +68,13 @@ impl LibraryTarget {
             }
             Operation::Close(handle) => _ = self.files.remove(handle),
             Operation::OnFile(handle, operation) => {
-                let (client, file) = &self.files[handle];
+                let (client, file) = self.get_file(*handle)?;
                 return run_file_operation(client, file, operation).await;
+            }
+            Operation::LinkOpenFile(handle, path) => {
+                let (client, file) = self.get_file(*handle)?;
+                let (parent, name) = self.resolve_parent(client, path).await?;
+                client.link(file.inode(), parent, name).await?;
             }
             Operation::Mkdir(path) => {
                 let (parent, name) = self.resolve_parent(client, path).await?;

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::ffi::{OsStr, OsString};
 use std::path::{Path, PathBuf};
 
-use libc::{EEXIST, EINVAL, EISDIR, ENODATA, ENOENT, ENOTDIR, ENOTEMPTY, EPERM};
+use libc::{EBADF, EEXIST, EINVAL, EISDIR, ENODATA, ENOENT, ENOTDIR, ENOTEMPTY, EPERM};
 use logmerge_fs::{FileType, RenameMode};
 
 use crate::operation::*;
 
 const ROOT_INDEX: usize = 0;
 
+#[derive(Clone, PartialEq)]
 pub(crate) struct Node {
     pub file_type: FileType,
     pub contents: Vec<u8>,
@@ -84,6 +85,7 @@ fn ensure(condition: bool, errno: i32) -> Result<(), i32> {
     condition.then_some(()).ok_or(errno)
 }
 
+#[derive(Clone, PartialEq)]
 pub struct Model {
     nodes: Vec<Node>,
     /// The node index of each open file.
@@ -115,20 +117,17 @@ impl Model {
             }
             Operation::Close(handle) => self.set_handle(*handle, None),
             Operation::OnFile(handle, operation) => {
-                return Ok(self.nodes[self.handles[handle]].apply_operation(operation));
+                return Ok(self.nodes[*self.handles.get(handle).ok_or(EBADF)?].apply_operation(operation));
+            }
+            Operation::LinkOpenFile(handle, path) => {
+                self.add_link(*self.handles.get(handle).ok_or(EBADF)?, path)?
             }
             Operation::Mkdir(path) => _ = self.create_node(path, Node::new(FileType::Directory))?,
             Operation::Mkfifo(path) => _ = self.create_node(path, Node::new(FileType::Fifo))?,
             Operation::Symlink { path, target } => {
                 self.create_node(path, Node { target: target.clone(), ..Node::new(FileType::Symlink) })?;
             }
-            Operation::Link { from, to } => {
-                let index = self.resolve_path(from)?;
-                let (parent, name) = self.resolve_absent_name(to)?;
-                ensure(!self.nodes[index].is_directory(), EPERM)?;
-                self.nodes[parent].entries.insert(name.into(), index);
-                self.nodes[index].link_count += 1;
-            }
+            Operation::Link { from, to } => self.add_link(self.resolve_path(from)?, to)?,
             Operation::Rename { from, to, mode } => self.rename_entry(from, to, *mode)?,
             Operation::Unlink(path) => self.remove_entry(path, false)?,
             Operation::Rmdir(path) => self.remove_entry(path, true)?,
@@ -158,6 +157,24 @@ impl Model {
             }
         }
         Ok(Output::Done)
+    }
+
+    /// Whether each file that has a name and contents in `earlier`, a former state of this model, still has a name and starts
+    /// with those contents.
+    pub fn keeps_data_of(&self, earlier: &Self) -> bool {
+        earlier.nodes.iter().zip(&self.nodes).all(|(old, new)| {
+            old.link_count == 0
+                || old.contents.is_empty()
+                || new.link_count > 0 && new.contents.starts_with(&old.contents)
+        })
+    }
+
+    fn add_link(&mut self, index: usize, path: &Path) -> Result<(), i32> {
+        let (parent, name) = self.resolve_absent_name(path)?;
+        ensure(!self.nodes[index].is_directory(), EPERM)?;
+        self.nodes[parent].entries.insert(name.into(), index);
+        self.nodes[index].link_count += 1;
+        Ok(())
     }
 
     fn set_handle(&mut self, handle: usize, index: Option<usize>) {

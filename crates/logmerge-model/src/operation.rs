@@ -36,8 +36,10 @@ pub enum Operation {
     /// `O_TMPFILE` in a directory.
     CreateUnnamed(PathBuf, usize),
     Close(usize),
-    /// The handle index is that of an open file.
+    /// Fails with `EBADF` unless the handle index is that of an open file.
     OnFile(usize, FileOperation),
+    /// Names the file of [`Self::CreateUnnamed`].
+    LinkOpenFile(usize, PathBuf),
     Mkdir(PathBuf),
     Mkfifo(PathBuf),
     Symlink {
@@ -63,6 +65,22 @@ pub enum Operation {
     GetXattr(PathBuf, OsString),
     RemoveXattr(PathBuf, OsString),
     ListXattrs(PathBuf),
+}
+
+impl Operation {
+    /// Whether the operation can change the tree or a file.
+    pub fn is_change(&self) -> bool {
+        use Operation::*;
+        match self {
+            OnFile(_, operation) => {
+                !matches!(operation, FileOperation::Read { .. } | FileOperation::Stat | FileOperation::Sync)
+            }
+            _ => !matches!(
+                self,
+                Open(..) | Close(_) | Stat(_) | ReadLink(_) | List(_) | GetXattr(..) | ListXattrs(_)
+            ),
+        }
+    }
 }
 
 #[derive(Clone, Debug)]

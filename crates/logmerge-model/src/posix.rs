@@ -73,7 +73,11 @@ impl PosixTarget {
             }
             Operation::Close(handle) => _ = self.files.remove(handle),
             Operation::OnFile(handle, operation) => {
-                return run_file_operation(&self.files[handle], operation);
+                return run_file_operation(self.files.get(handle).ok_or(Errno::BADF)?, operation);
+            }
+            Operation::LinkOpenFile(handle, path) => {
+                let file = self.files.get(handle).ok_or(Errno::BADF)?;
+                fs::linkat(file, "", CWD, root.join(path), fs::AtFlags::EMPTY_PATH)?
             }
             Operation::Mkdir(path) => fs::mkdir(root.join(path), INITIAL_MODE)?,
             Operation::Mkfifo(path) => {

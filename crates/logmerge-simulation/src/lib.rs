@@ -9,6 +9,7 @@
 mod checks;
 mod clients;
 mod faults;
+mod fences;
 mod history;
 mod lock_workload;
 mod model_workload;
@@ -30,6 +31,7 @@ use tokio::time::{sleep, timeout};
 pub use self::checks::{assert_clean_and_reclaimable, assert_fsck_clean, connect_client, remove_contents};
 use self::clients::Clients;
 use self::faults::FaultInjector;
+pub use self::fences::run_fence_seed;
 pub use self::history::History;
 use self::options::{can_fill_stores, choose_value, generate_options, generate_process_settings};
 pub use self::progress::{ClientFault, check_progress};

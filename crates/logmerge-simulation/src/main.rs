@@ -4,16 +4,26 @@ use std::collections::BTreeMap;
 use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
-use clap::Parser;
-use logmerge_simulation::run_seed;
+use clap::{Parser, ValueEnum};
+use logmerge_simulation::{run_fence_seed, run_seed};
 use parking_lot::Mutex;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+#[derive(Clone, Copy, ValueEnum)]
+enum Suite {
+    /// Concurrent workloads under every kind of fault
+    General,
+    /// Episodes around one fence each, with every result checked against the reference model
+    Fences,
+}
+
 /// Simulate a cluster under load and faults, and check its promises. RUST_LOG=info prints the nodes' logs.
 #[derive(Parser)]
 struct Arguments {
+    #[arg(long, value_enum, default_value_t = Suite::General)]
+    suite: Suite,
     #[arg(long, default_value_t = 0)]
     first_seed: u64,
     #[arg(long, default_value_t = 1)]
@@ -24,7 +34,11 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let Arguments { first_seed, seed_count, jobs } = Arguments::parse();
+    let Arguments { suite, first_seed, seed_count, jobs } = Arguments::parse();
+    let run_seed = match suite {
+        Suite::General => run_seed,
+        Suite::Fences => run_fence_seed,
+    };
     let job_count = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     // Each failure is printed with its seed instead.
     std::panic::set_hook(Box::new(|_| {}));
