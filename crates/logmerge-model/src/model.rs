@@ -159,14 +159,15 @@ impl Model {
         Ok(Output::Done)
     }
 
-    /// Whether each file that has a name and contents in `earlier`, a former state of this model, still has a name and starts
-    /// with those contents.
-    pub fn keeps_data_of(&self, earlier: &Self) -> bool {
-        earlier.nodes.iter().zip(&self.nodes).all(|(old, new)| {
-            old.link_count == 0
-                || old.contents.is_empty()
-                || new.link_count > 0 && new.contents.starts_with(&old.contents)
-        })
+    /// Counts the files that have a name and contents in `earlier`, a former state of this model, and that now have no name or
+    /// do not start with those contents.
+    pub fn count_destroyed_files(&self, earlier: &Self) -> usize {
+        let files = earlier
+            .nodes
+            .iter()
+            .zip(&self.nodes)
+            .filter(|(old, _)| old.link_count > 0 && !old.contents.is_empty());
+        files.filter(|(old, new)| new.link_count == 0 || !new.contents.starts_with(&old.contents)).count()
     }
 
     fn add_link(&mut self, index: usize, path: &Path) -> Result<(), i32> {

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use futures::future::{BoxFuture, join_all};
 use logmerge_check::fsck::{FsckOptions, ProblemKind, check_cluster};
 use logmerge_check::history::{ProcessId, Record, ThreadId};
-use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, WorkloadThread, resume_changes};
+use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, WorkloadThread};
 use logmerge_fs::{Caller, FileSystem, Options};
 use logmerge_merge::Worker;
 use logmerge_rpc::{Role, Transport};
@@ -48,7 +48,6 @@ impl Workload {
             process_id,
             client_name: name.clone(),
             waits_for_admission,
-            is_mount: false,
         });
         let options = Options { name, wait_for_admission: waits_for_admission, ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")
@@ -122,7 +121,7 @@ pub(crate) async fn repeat_until_stopped<F: Future<Output = logmerge_fs::Result<
 pub(crate) async fn resume_after_rejoin(client: &FileSystem) -> u64 {
     let fence_count = client.fence_count();
     client.resolve_path(WORKLOAD_DIRECTORY).await.expect("wait for the rejoin");
-    resume_changes(client);
+    client.resume();
     fence_count
 }
 

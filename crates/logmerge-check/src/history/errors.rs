@@ -4,8 +4,8 @@
 //! |---|---|
 //! | `ENOSPC`, `EAGAIN` | The leader refused the client credit for that reason. A mount never returns `EAGAIN` |
 //! | `ENOTCONN`, `ECONNABORTED` | The client is gone: it changes or opens nothing afterwards, and is fenced after its last change |
-//! | `EIO` from a commit | A fence since the thread's previous commit, with a change to lose |
-//! | `EIO` from a change of a name | A fence since the thread's previous commit or change of a name; or one since the client changed the directory that it renames |
+//! | `EIO` from a commit | A fence since the thread's previous commit, which may have dropped a change |
+//! | `EIO` from a change | A fence that may have found an uncommitted change of its uid, which has since made no change and has not been resumed |
 //! | `EIO` | A fence during the request, which discards what its first system calls made |
 //! | `NotFound` | A directory that the change needs is not known to be durable; or a fence during the request, if that makes a temporary name |
 //! | `ENOENT` | The same, and a fence during the request, which has first created its directories |
@@ -13,14 +13,9 @@
 //! | `ENODATA` from a read, its code for a truncated file | A fence during the request, which can discard the client's own writes to the file that it has opened |
 //! | `ESTALE` | None: every call takes a path |
 //!
-//! A refusal, or a fence before the request, explains one error of each row for each thread or directory.
-//!
-//! A mount guards a process's files until the next commit of any of its threads has reported the loss. Until then, a fence also
-//! explains `EIO` from every change of a name, and from one write over each file. A failed removal, which may be a rename, explains
-//! `EIO` from one read of that file.
+//! A refusal of credit explains one failed change of each thread, and a fence one failed commit.
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
+use std::collections::BTreeMap;
 
 use super::events::ClientEvents;
 use super::fences::{Fence, Fences};
@@ -50,7 +45,6 @@ impl CauseCursor {
 #[derive(Default)]
 struct ThreadCauses {
     commit_fences: CauseCursor,
-    name_change_fences: CauseCursor,
     space_refusals: CauseCursor,
     backlog_refusals: CauseCursor,
     last_change_time: u64,
@@ -62,19 +56,14 @@ impl ThreadCauses {
         let time = operation.invoke_time;
         match operation.request {
             Request::Commit => {
-                (self.commit_fences.earliest_time, self.name_change_fences.earliest_time) = (time, time);
+                self.commit_fences.earliest_time = time;
                 // The reply to a commit follows each refusal from before the committed change.
                 if operation.is_successful_commit() {
                     self.space_refusals.earliest_time = self.last_change_time;
                     self.backlog_refusals.earliest_time = self.last_change_time;
                 }
             }
-            Request::Change(object, _) if operation.is_successful_change() => {
-                self.last_change_time = time;
-                if object.is_name() {
-                    self.name_change_fences.earliest_time = time;
-                }
-            }
+            _ if operation.is_successful_change() => self.last_change_time = time,
             _ => {}
         }
     }
@@ -114,12 +103,6 @@ struct ErrorChecker<'a> {
     fences: &'a Fences,
     max_clock_skew: u64,
     threads: BTreeMap<ThreadId, ThreadCauses>,
-    /// For each directory that the process has changed.
-    directory_fences: BTreeMap<Object, CauseCursor>,
-    guard_intervals: Vec<RangeInclusive<u64>>,
-    /// The file and the start of the guard of each overwrite that a mount has refused.
-    refused_overwrites: BTreeSet<(Object, u64)>,
-    failed_read_counts: BTreeMap<Object, usize>,
 }
 
 impl ErrorChecker<'_> {
@@ -128,33 +111,6 @@ impl ErrorChecker<'_> {
         self.events.is_none_or(|events| {
             cursor.take_cause(&events.fence_times, operation.return_time, self.max_clock_skew).is_some()
         })
-    }
-
-    /// For each fence that may have lost a change of a mount, the time from it until a commit has reported that.
-    fn list_guard_intervals(&self) -> Vec<RangeInclusive<u64>> {
-        let Self { process: Process { operations, is_mount, .. }, events, max_clock_skew, .. } = *self;
-        let find_report_time = |latest_fence_time: u64| {
-            // A mount records a change after it has taken effect, so a commit that overlaps it may miss its loss.
-            let earlier = operations.iter().take_while(|other| other.invoke_time <= latest_fence_time);
-            let changes = earlier.filter(|other| matches!(other.request, Request::Change(..)));
-            let start_time = changes.map(|change| change.return_time).fold(latest_fence_time, u64::max);
-            let commits = operations.iter().filter(|other| {
-                other.request == Request::Commit
-                    && other.invoke_time > start_time
-                    // Otherwise it may have failed before its `fsync`.
-                    && (other.is_successful_commit() || !self.has_fence_during(other))
-            });
-            commits.map(|commit| commit.return_time).min().unwrap_or(NEVER)
-        };
-        let fence_times = events.filter(|_| *is_mount).into_iter().flat_map(|events| &events.fence_times);
-        fence_times
-            .filter(|time| {
-                self.fences
-                    .list_between(**time, **time)
-                    .any(|fence| has_change_to_lose(operations, fence, None))
-            })
-            .map(|time| time.saturating_sub(max_clock_skew)..=find_report_time(time + max_clock_skew))
-            .collect()
     }
 
     /// Whether a path that `operation` needs may have been absent. The other requests report that as a value.
@@ -175,7 +131,8 @@ impl ErrorChecker<'_> {
     fn may_be_refused(&self, change: &Operation) -> bool {
         self.fences.list_between(0, change.return_time).any(|fence| {
             fence.may_refuse_change(change)
-                && has_change_to_lose(&self.process.operations, fence, Some(change.thread_id.uid))
+                && list_uncommitted_uids(&self.process.operations, fence)
+                    .any(|uid| uid == change.thread_id.uid)
         })
     }
 
@@ -183,9 +140,6 @@ impl ErrorChecker<'_> {
         let Self { process, events, fences, max_clock_skew, .. } = *self;
         let (is_fenced, may_lack_path) = (self.has_fence_during(operation), self.may_lack_path(operation));
         let may_be_refused = self.may_be_refused(operation);
-        let mut active_guards = self.guard_intervals.iter().filter(|interval| {
-            *interval.start() <= operation.return_time && operation.invoke_time <= *interval.end()
-        });
         let take_cause = |cursor: &mut CauseCursor, get_times: fn(&ClientEvents) -> &Vec<u64>, end_time| {
             events
                 .is_none_or(|events| cursor.take_cause(get_times(events), end_time, max_clock_skew).is_some())
@@ -200,9 +154,10 @@ impl ErrorChecker<'_> {
             events.is_none_or(|events| {
                 std::iter::from_fn(|| cursor.take_cause(&events.fence_times, end_time, max_clock_skew)).any(
                     |time| {
-                        fences
-                            .list_between(time, time)
-                            .any(|fence| has_change_to_lose(&process.operations, fence, None))
+                        fences.list_between(time, time).any(|fence| {
+                            list_uncommitted_uids(&process.operations, fence)
+                                .any(|uid| fence.may_have_refused(uid))
+                        })
                     },
                 )
             })
@@ -237,29 +192,6 @@ impl ErrorChecker<'_> {
             (libc::ENODATA, Request::Change(object, Change::Remove)) => {
                 is_fenced && object.kind() == ObjectKind::Directory
             }
-            (libc::EIO, Request::Change(object, change)) if object.is_name() => {
-                let directory = self.directory_fences.get_mut(&object).filter(|_| change == Change::Remove);
-                take_loss(&mut thread.name_change_fences)
-                    || active_guards.next().is_some()
-                    || directory.is_some_and(take_loss)
-            }
-            (libc::EIO, Request::Change(object, Change::Write(_)))
-                if object.kind() == ObjectKind::Overwritten =>
-            {
-                events.is_none() && process.is_mount
-                    || active_guards
-                        .any(|interval| self.refused_overwrites.insert((object, *interval.start())))
-            }
-            (libc::EIO, Request::Read(object)) if process.is_mount && object.kind() == ObjectKind::File => {
-                let failed_removals = process.operations.iter().filter(|other| {
-                    other.request == Request::Change(object, Change::Remove)
-                        && other.invoke_time <= end_time
-                        && matches!(other.response, None | Some(Response::Failed { errno: libc::EIO }))
-                });
-                let failed_read_count = self.failed_read_counts.entry(object).or_default();
-                *failed_read_count += 1;
-                *failed_read_count <= failed_removals.count()
-            }
             _ => false,
         }
     }
@@ -275,18 +207,15 @@ fn needs_running_client(operation: &Operation) -> bool {
     }
 }
 
-/// Whether a change of `uid`, or of any for `None`, may have been uncommitted at `fence`. A request without effect counts too,
-/// since it makes temporary files.
-fn has_change_to_lose(operations: &[Operation], fence: &Fence, uid: Option<u32>) -> bool {
+/// The uid of each change that may have been uncommitted at `fence`. A request without effect counts too, since it makes
+/// temporary files.
+fn list_uncommitted_uids(operations: &[Operation], fence: &Fence) -> impl Iterator<Item = u32> {
     let earlier = &operations[..operations.partition_point(|other| other.invoke_time <= fence.latest_time)];
     let last_commit =
         earlier.iter().rfind(|other| other.is_successful_commit() && other.return_time < fence.earliest_time);
     let commit_time = last_commit.map_or(0, |commit| commit.invoke_time);
-    earlier.iter().rev().any(|other| {
-        matches!(other.request, Request::Change(..))
-            && other.return_time >= commit_time
-            && uid.is_none_or(|uid| uid == other.thread_id.uid)
-    })
+    let changes = earlier.iter().rev().filter(|other| matches!(other.request, Request::Change(..)));
+    changes.filter(move |change| change.return_time >= commit_time).map(|change| change.thread_id.uid)
 }
 
 pub(super) fn check_errors(
@@ -297,21 +226,8 @@ pub(super) fn check_errors(
     max_clock_skew: u64,
     report: &mut HistoryReport,
 ) {
-    let (threads, directory_fences, guard_intervals, refused_overwrites, failed_read_counts) =
-        Default::default();
-    let mut checker = ErrorChecker {
-        directories,
-        process,
-        events,
-        fences,
-        max_clock_skew,
-        threads,
-        directory_fences,
-        guard_intervals,
-        refused_overwrites,
-        failed_read_counts,
-    };
-    checker.guard_intervals = checker.list_guard_intervals();
+    let mut checker =
+        ErrorChecker { directories, process, events, fences, max_clock_skew, threads: BTreeMap::new() };
     for operation in &process.operations {
         match operation.response {
             Some(Response::Corrupt(_)) => {
@@ -329,11 +245,5 @@ pub(super) fn check_errors(
             _ => {}
         }
         checker.threads.entry(operation.thread_id).or_default().expire_causes(operation);
-        if let Request::Change(object, _) = operation.request
-            && object.kind() == ObjectKind::Directory
-        {
-            let cursor = CauseCursor { earliest_time: operation.invoke_time, first_unused_index: 0 };
-            checker.directory_fences.entry(object).or_insert(cursor);
-        }
     }
 }

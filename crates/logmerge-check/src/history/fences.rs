@@ -6,6 +6,9 @@ use super::events::ClientEvents;
 use super::operations::{NEVER, Operation};
 use super::{Request, Response};
 
+/// Its resume applies to every uid.
+const ROOT_UID: u32 = 0;
+
 /// Times are by the client's clock.
 pub(super) struct Fence {
     pub earliest_time: u64,
@@ -40,7 +43,12 @@ impl Fence {
         );
         let unrefused_uids = acceptance_times
             .iter()
-            .filter(|(uid, time)| resume_times.get(uid).is_none_or(|resume_time| *time < resume_time))
+            .filter(|(uid, time)| {
+                [**uid, ROOT_UID]
+                    .iter()
+                    .filter_map(|uid| resume_times.get(uid))
+                    .all(|resume_time| *time < resume_time)
+            })
             .map(|(uid, _)| *uid)
             .collect();
         Self {

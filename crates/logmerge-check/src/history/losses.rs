@@ -6,9 +6,9 @@
 //! A fence can suspend a change until a later commit of its client has returned, or another client has read a later change.
 //! It can drop the change only if all of these hold as well:
 //!
-//! 1. The next commit of its thread did not succeed. A lost change of an inode is reported once, so a failed commit of
-//!    another thread counts too.
+//! 1. The next commit of its thread did not succeed.
 //! 2. No change that its client made between it and the fence is ever read by another client.
+//! 3. After the fence, no change of its uid succeeds before a [`Request::Resume`] for that uid.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -99,23 +99,16 @@ pub(super) fn mark_possible_losses(
     max_clock_skew: u64,
 ) {
     let bounds = list_fence_bounds(operations, observation_times, max_clock_skew);
-    let failed_commits: Vec<_> = operations
-        .iter()
-        .filter(|operation| operation.request == Request::Commit && !operation.is_successful_commit())
-        .map(|operation| operation.invoke_time..operation.return_time)
-        .collect();
-    let mut next_commit_times = BTreeMap::new();
+    let mut is_next_commit_successful = BTreeMap::new();
     for index in (0..operations.len()).rev() {
         let Operation { thread_id, invoke_time, return_time, .. } = operations[index];
-        if operations[index].is_successful_commit() {
-            next_commit_times.insert(thread_id, return_time);
+        if operations[index].request == Request::Commit {
+            is_next_commit_successful.insert(thread_id, operations[index].is_successful_commit());
         }
         if !operations[index].may_have_changed() {
             continue;
         }
-        let is_committed = next_commit_times.get(&thread_id).is_some_and(|&commit_time| {
-            failed_commits.iter().all(|failed| failed.end < invoke_time || commit_time < failed.start)
-        });
+        let is_committed = is_next_commit_successful.get(&thread_id) == Some(&true);
         let bound = bounds[operations.partition_point(|other| other.invoke_time <= return_time)];
         let get_start_time = |fence: &Fence| fence.earliest_time.max(invoke_time);
         let suspending_fences = || fences.list_between(invoke_time, bound.suspension_time);
@@ -123,7 +116,7 @@ pub(super) fn mark_possible_losses(
             earliest_suspension_time: suspending_fences().next().map(get_start_time),
             earliest_drop_time: fences
                 .list_between(invoke_time, bound.drop_time)
-                .find(|_| !is_committed)
+                .find(|fence| !is_committed && fence.may_have_refused(thread_id.uid))
                 .map(get_start_time),
             replay_intervals: suspending_fences()
                 .filter_map(|fence| {

@@ -95,7 +95,7 @@ pub enum Request {
     ListGroups,
     /// `fsync`.
     Commit,
-    /// `logmerge resume` for the thread's uid.
+    /// `logmerge resume` for the thread's uid, or by root for all.
     Resume,
 }
 
@@ -136,9 +136,6 @@ pub enum Record {
         client_name: String,
         /// Whether the client waits at the hard backlog limit, as a mount does.
         waits_for_admission: bool,
-        /// A mount guards the inputs of a lost change, so it can report one loss several times.
-        #[serde(default)]
-        is_mount: bool,
     },
     Invoke {
         thread_id: ThreadId,

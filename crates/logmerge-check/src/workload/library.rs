@@ -25,11 +25,6 @@ impl LibraryBackend {
     }
 }
 
-/// Ends the refusal of the uid of `client`, if it has one.
-pub fn resume_changes(client: &FileSystem) {
-    client.resume();
-}
-
 async fn map_to_errno<T>(operation: impl Future<Output = logmerge_fs::Result<T>>) -> SystemResult<T> {
     operation
         .await
@@ -108,7 +103,7 @@ impl Backend for LibraryBackend {
     }
 
     async fn resume_changes(&mut self) -> SystemResult {
-        resume_changes(&self.client);
+        self.client.resume();
         Ok(())
     }
 

@@ -19,7 +19,7 @@ use logmerge_fs::RenameMode;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-pub use self::library::{LibraryBackend, resume_changes};
+pub use self::library::LibraryBackend;
 pub use self::posix::PosixBackend;
 use crate::history::{Change, GroupId, Object, ObjectKind, Record, Request, Response, SLOT_COUNT, ThreadId};
 

@@ -97,10 +97,8 @@ impl Backend for PosixBackend {
     }
 
     async fn resume_changes(&mut self) -> SystemResult {
-        match fs::fsetxattr(&self.root, "system.logmerge.resume", &[], fs::XattrFlags::empty()) {
-            Err(Errno::OPNOTSUPP) => Ok(()),
-            result => result.map_err(Errno::raw_os_error),
-        }
+        fs::fsetxattr(&self.root, "system.logmerge.resume", &[], fs::XattrFlags::empty())
+            .map_err(Errno::raw_os_error)
     }
 
     async fn sleep_for(&mut self, duration: Duration) {

@@ -6,6 +6,7 @@
 //! Most faults start a random number of task polls after a server event, and target a node that takes part in it.
 //! Over many seeds that puts a fault between any two steps of a commit, cut, task, splice, retirement and free.
 
+mod fences;
 mod network;
 mod process;
 
@@ -66,6 +67,10 @@ pub enum FaultKind {
     /// The clients' connections are reset many times, so that reports race with commits, releases and each other.
     RepeatedResets,
     ClockJump,
+    /// A client is cut off until it is fenced, and another fault hits its replay.
+    InterruptedReplay,
+    /// `clients evict`.
+    Eviction,
     /// A shard server passes its shards on, exits, and later joins again.
     ShardServerDrain,
     /// A store is drained, and made active again before or after its groups have moved.
@@ -83,7 +88,7 @@ pub enum FaultKind {
 
 impl FaultKind {
     /// A repeated kind is more frequent.
-    const CHOICES: [Self; 25] = [
+    const CHOICES: [Self; 27] = [
         Self::Kill,
         Self::Kill,
         Self::PowerLoss,
@@ -100,6 +105,8 @@ impl FaultKind {
         Self::StalledLinks,
         Self::StalledLinks,
         Self::ClockJump,
+        Self::InterruptedReplay,
+        Self::Eviction,
         Self::StaggeredOutage,
         Self::MergePause,
         Self::SlowDisk,
@@ -159,6 +166,12 @@ pub(crate) struct FaultInjector<'a> {
     fault_counts: RefCell<BTreeMap<FaultKind, u64>>,
 }
 
+/// The number of polls is log-uniform, so that a fault can fall between any two steps that follow an event.
+pub(crate) async fn wait_for_random_polls(scheduler: &Scheduler, random: &mut Random) {
+    let max_poll_count = 1 << random.random_range(0..10);
+    scheduler.wait_for_polls(random.random_range(0..max_poll_count)).await;
+}
+
 fn has_caught_up(status: &ClusterStatus, node: NodeId) -> bool {
     match node {
         NodeId::Server(index) => status.servers[index as usize].caught_up,
@@ -205,6 +218,10 @@ impl<'a> FaultInjector<'a> {
                 .contains(&Target::Node(NodeId::ShardServer(0)))
                 .then_some(FaultKind::ShardServerDrain),
         );
+        if random.random_bool(0.25) {
+            // Several clients then replay at once.
+            kinds.extend(vec![FaultKind::InterruptedReplay; kinds.len()]);
+        }
         let max_interval = LEASE / choose_value(random, &[2, 4, 8]);
         let end_time = self.scheduler.get_time() + duration;
         let faults = futures::stream::unfold(random, async |random| {
@@ -232,8 +249,7 @@ impl<'a> FaultInjector<'a> {
                 let event = self.history.wait_for_event(choose_value(random, &TRIGGER_EVENTS));
                 event_line = timeout(LEASE / 2, event).await.unwrap_or_default();
             }
-            let max_poll_count = 1 << random.random_range(0..10);
-            self.scheduler.wait_for_polls(random.random_range(0..max_poll_count)).await;
+            wait_for_random_polls(self.scheduler, random).await;
         }
         let mut targets = self.targets.clone();
         targets.retain(|target| target.has_disk() || !kind.needs_disk());
@@ -289,6 +305,11 @@ impl<'a> FaultInjector<'a> {
                 if matches!(target, Target::Client(_)) {
                     clock.jump_monotonic_time(duration);
                 }
+            }
+            (InterruptedReplay, _) => Box::pin(self.interrupt_replay(fault, random)).await,
+            (Eviction, _) => {
+                self.record_fault(fault);
+                self.evict_client(random).await;
             }
             (StoreDrain, _) => {
                 let store_index = random.random_range(0..self.cluster.config().stores.len() as u32);

@@ -15,7 +15,6 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use futures::future::join_all;
-use logmerge_check::workload::resume_changes;
 use logmerge_fs::{File, FileLock, FileSystem, LockOwner, Options};
 use logmerge_model::{Model, Operation};
 use logmerge_rpc::Role;
@@ -30,6 +29,7 @@ use self::programs::{
     PROGRAM_HANDLE_COUNT, Protocol, generate_operations, list_setup_operations, shift_handle,
 };
 use self::runner::Runner;
+use crate::faults::wait_for_random_polls;
 use crate::options::{choose_value, generate_options};
 use crate::{LEASE, Random, SeedReport, Simulation, assert_clean_and_reclaimable, connect_client};
 
@@ -107,11 +107,6 @@ impl Episode<'_> {
         std::iter::from_fn(next_operation).collect()
     }
 
-    async fn wait_for_random_polls(&mut self) {
-        let max_poll_count = 1 << self.random.random_range(0..11);
-        self.simulation.scheduler.wait_for_polls(self.random.random_range(0..max_poll_count)).await;
-    }
-
     async fn start_cut(&mut self, cut: Cut) {
         let Simulation { scheduler, cluster, .. } = self.simulation;
         let (host, network) = (&self.host, cluster.network());
@@ -148,14 +143,16 @@ impl Episode<'_> {
     async fn end_cut_and_wait_for_replay_start(&mut self) {
         self.end_cut();
         timeout(LEASE, self.simulation.history.wait_for_event("register")).await.ok();
-        self.wait_for_random_polls().await;
+        wait_for_random_polls(&self.simulation.scheduler, self.random).await;
     }
 
     /// Returns when the lease of the client that is cut off has expired.
     async fn run_remote_phase(&mut self) {
         let lease_end = sleep(LEASE + LEASE / 10);
         let client = connect_client(&self.simulation.cluster).await;
-        if self.plan.lock_use == Some(LockUse::Taken) && self.record.remote_phases.is_empty() {
+        if matches!(self.plan.lock_use, Some(LockUse::Taken | LockUse::HandedOver))
+            && self.record.remote_phases.is_empty()
+        {
             let file = client.open_path(self.directory.join("lock")).await.expect("open the lock file");
             file.lock(create_lock(), std::future::pending()).await.expect("take the lock");
             self.record.unreplayable_uids.insert(UIDS[0]);
@@ -213,7 +210,7 @@ impl Episode<'_> {
     async fn check_refusals(&self, callers: &[FileSystem], lock_file: File, refused_uids: &BTreeSet<u32>) {
         let other = connect_client(&self.simulation.cluster).await;
         let file = other.open_path(self.directory.join("lock")).await.expect("open the lock file");
-        if self.plan.lock_use.is_some() && !refused_uids.contains(&UIDS[0]) {
+        if self.plan.holds_lock() && !refused_uids.contains(&UIDS[0]) {
             assert_ne!(self.plan.lock_use, Some(LockUse::Taken), "the holder of a lost lock is not refused");
             assert!(
                 !file.try_lock(create_lock()).await.expect("try the lock"),
@@ -231,7 +228,7 @@ impl Episode<'_> {
         }
         lock_file.unlock_all().await.expect("unlock");
         for (uid, caller) in UIDS.into_iter().zip(callers) {
-            resume_changes(caller);
+            caller.resume();
             caller
                 .create_dir(self.directory.join(format!("resumed-{uid}")))
                 .await
@@ -264,10 +261,14 @@ impl Episode<'_> {
         for (index, operation) in operations.drain(..connected_count) {
             self.record.calls.push(runner.finish_call(index, operation).await);
         }
+        if self.plan.lock_use == Some(LockUse::HandedOver) {
+            lock_file.unlock_all().await.expect("unlock");
+            operations.retain(|(index, _)| *index != 0);
+        }
         if self.plan.cut == Cut::LostReplies || self.random.random_bool(0.2) {
             let committer = client.clone();
             scheduler.spawn_task(&self.host, async move { _ = committer.commit().await });
-            self.wait_for_random_polls().await;
+            wait_for_random_polls(&self.simulation.scheduler, self.random).await;
         }
         self.start_cut(self.plan.cut).await;
         while self.plan.cut != Cut::Pause

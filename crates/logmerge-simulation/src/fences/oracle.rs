@@ -4,7 +4,7 @@
 //! dropped rest. In that order, the reference model must give every result of the other clients and of the later calls. Then:
 //!
 //! - If the model now gives another result for an uncommitted call, each uid with an uncommitted change is refused, and the
-//!   replayed part removes and overwrites no committed data.
+//!   replayed part removes and overwrites no committed data from that call on.
 //! - Each uid with a dropped change is refused, and its next commit fails.
 //! - Nothing is replayed after an eviction, and no change of a uid that has lost a file lock.
 
@@ -137,7 +137,11 @@ impl Search<'_> {
             return Verdict::RemoteResultsDiffer;
         }
         let (committed, mut repeated) = (model.clone(), model.clone());
-        let is_clean = self.calls[start_index..].iter().all(|call| call.apply_to(&mut repeated));
+        let mut destroyed_limit = 0;
+        let is_clean = self.calls[start_index..].iter().all(|call| {
+            destroyed_limit = repeated.count_destroyed_files(&committed);
+            call.apply_to(&mut repeated)
+        });
         let are_refusals_right =
             is_clean || self.are_refused(&self.list_changing_uids(start_index..self.calls.len()));
         let is_last_phase = phase_index + 1 == self.record.remote_phases.len();
@@ -149,7 +153,7 @@ impl Search<'_> {
             let replayed_uids = self.list_changing_uids(start_index..end_index);
             // The next fence may have come before the end of this replay.
             let is_allowed = (are_refusals_right || end_index == start_index && !is_last_phase)
-                && (is_clean || model.keeps_data_of(&committed))
+                && (is_clean || model.count_destroyed_files(&committed) <= destroyed_limit)
                 && replayed_uids.is_disjoint(&self.record.unreplayable_uids);
             let limit = if is_allowed { Verdict::Valid } else { Verdict::RuleBroken };
             verdict = verdict.max(self.check_phase(model.clone(), phase_index + 1, end_index).min(limit));

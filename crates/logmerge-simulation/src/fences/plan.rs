@@ -32,6 +32,8 @@ pub(super) enum LockUse {
     Held,
     /// The other client also takes that lock during the cut, and releases it.
     Taken,
+    /// The same, but the first uid has unlocked it before the cut.
+    HandedOver,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,9 +60,14 @@ impl Plan {
             cut,
             second_fault: (has_fence && random.random()).then(|| choose_value(random, &second_faults)),
             lock_use: (has_fence && random.random_bool(0.3))
-                .then(|| choose_value(random, &[LockUse::Held, LockUse::Taken])),
+                .then(|| choose_value(random, &[LockUse::Held, LockUse::Taken, LockUse::HandedOver])),
             has_remote_changes: random.random_bool(0.75),
         }
+    }
+
+    /// Whether the client has the lock when it is cut off.
+    pub fn holds_lock(self) -> bool {
+        matches!(self.lock_use, Some(LockUse::Held | LockUse::Taken))
     }
 
     /// A new leader does not know whether its predecessor granted the lock to another client.
@@ -69,6 +76,6 @@ impl Plan {
             self.second_fault,
             Some(SecondFault::FailoverBeforeRejoin | SecondFault::FailoverDuringReplay)
         );
-        self.lock_use == Some(LockUse::Taken) || self.lock_use.is_some() && has_failover
+        self.lock_use == Some(LockUse::Taken) || self.holds_lock() && has_failover
     }
 }

@@ -7,11 +7,26 @@ use logmerge_simulation::{LEASE, run_seed};
 use logmerge_testkit::Scheduler;
 use tokio::time::sleep;
 
+/// Returns the totals.
+fn run_suite(suite: &str, seed_count: &str) -> String {
+    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_logmerge-simulation"));
+    let output = command.args(["--suite", suite, "--seed-count", seed_count]).output().unwrap();
+    let stdout = String::from_utf8_lossy(&output.stdout).into_owned();
+    assert!(output.status.success(), "{stdout}");
+    stdout
+}
+
 #[test]
 fn first_seeds_keep_every_promise() {
-    let mut command = std::process::Command::new(env!("CARGO_BIN_EXE_logmerge-simulation"));
-    let output = command.args(["--seed-count", "64"]).output().unwrap();
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stdout));
+    run_suite("general", "64");
+}
+
+#[test]
+fn first_fence_episodes_have_correct_replays() {
+    let totals = run_suite("fences", "32");
+    for outcome in ["clean=", "clean_after_remote_changes=", "refused=", "killed="] {
+        assert!(totals.contains(outcome), "no episode has an outcome (outcome={outcome}):\n{totals}");
+    }
 }
 
 #[test]

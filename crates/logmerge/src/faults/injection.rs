@@ -1,5 +1,7 @@
 //! Starts and ends each kind of fault.
 
+use std::time::Duration;
+
 use logmerge_admin::POLL_INTERVAL;
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::StoreMembership;
@@ -17,6 +19,8 @@ use crate::local_cluster::NodeRole;
 
 /// Each of these cuts adds up to one tree per mount to the backlog.
 const PAUSED_CUT_COUNT: u32 = 12;
+/// From the end of a pause to the end of the replay, on one machine.
+const TYPICAL_REJOIN_DURATION: Duration = Duration::from_millis(60);
 
 impl Harness {
     async fn send_fault_request(&mut self, fault: &Fault) -> anyhow::Result<()> {
@@ -74,6 +78,13 @@ impl Harness {
                 self.nodes.send_signal(node, Signal::TERM)
             }
             Pause => self.nodes.send_signal(node, Signal::STOP),
+            InterruptedReplay => {
+                self.nodes.send_signal(node, Signal::STOP)?;
+                sleep(self.transport.config().settings.lease * 3 / 2).await;
+                self.nodes.send_signal(node, Signal::CONT)?;
+                sleep(self.random.random_range(Duration::ZERO..TYPICAL_REJOIN_DURATION)).await;
+                self.nodes.send_signal(node, Signal::STOP)
+            }
             ClockJump => {
                 let offset_hours = self.random.random_range(-60..=60);
                 self.nodes
@@ -115,7 +126,7 @@ impl Harness {
         }
         for &node in &fault.nodes {
             match fault.kind {
-                FaultKind::Pause => self.nodes.send_signal(node, Signal::CONT)?,
+                FaultKind::Pause | FaultKind::InterruptedReplay => self.nodes.send_signal(node, Signal::CONT)?,
                 FaultKind::Terminate => self.nodes.kill_nodes(&[node])?,
                 FaultKind::OldDisk => {
                     self.nodes.kill_nodes(&[node])?;

@@ -17,6 +17,8 @@ use logmerge_check::workload::{PosixBackend, Recorder, WorkloadOptions, Workload
 use logmerge_runtime::ByteSize;
 use rustix::fs::{self, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::process::{Uid, geteuid};
+use rustix::thread::{CapabilitySets, capabilities, set_capabilities, set_keep_capabilities, set_thread_uid};
 
 use super::history_file::HistoryWriter;
 use crate::mount_table::{is_mounted, resolve_mount_point};
@@ -25,6 +27,8 @@ use crate::process::{format_node_name, watch_termination};
 pub const DEFAULT_DIRECTORY_NAME: &str = "faults";
 const FUSE_SUPER_MAGIC: fs::FsWord = 0x6573_5546;
 const POLLING_THREAD_COUNT: u32 = 2;
+/// Under root, every third thread has this uid, since a fence refuses changes by uid.
+const OTHER_UID: u32 = 65_534;
 const PHASE_MICROSECONDS: NonZeroU64 = NonZeroU64::new(3_000_000).unwrap();
 const MAX_FILE_SIZE: ByteSize = ByteSize::gib(1);
 
@@ -63,6 +67,14 @@ pub struct LoadOptions {
     /// Seeds the requests, together with the host name and the paths [default: random]
     #[arg(long, default_value_t = rand::random(), hide_default_value = true)]
     seed: u64,
+}
+
+/// The thread keeps its capabilities, and thereby its access to the other threads' files.
+fn switch_thread_uid(uid: Uid) -> rustix::io::Result<()> {
+    set_keep_capabilities(true)?;
+    set_thread_uid(uid)?;
+    let sets = capabilities(None)?;
+    set_capabilities(None, CapabilitySets { effective: sets.permitted, ..sets })
 }
 
 struct Load {
@@ -106,7 +118,6 @@ impl Load {
                 process_id,
                 client_name: client_name.clone(),
                 waits_for_admission: true,
-                is_mount: true,
             });
             let is_complete = self.run_threads(mount_index, process_id, Arc::new(directory));
             if self.options.read_all {
@@ -131,11 +142,14 @@ impl Load {
                 request_interval: rate
                     .map_or(Duration::ZERO, |rate| Duration::from_secs(rate_divisor.into()) / rate),
             };
+            if thread_index % 3 == 2 && geteuid().is_root() {
+                switch_thread_uid(Uid::from_raw(OTHER_UID)).expect("root may change a thread's uid");
+            }
             let backend = Box::new(PosixBackend::new(directory.clone()));
             let mut thread = WorkloadThread::new(
                 backend,
                 self.history.clone(),
-                ThreadId { process_id, thread_index, uid: rustix::process::geteuid().as_raw() },
+                ThreadId { process_id, thread_index, uid: geteuid().as_raw() },
                 options,
             );
             if self.options.read_all {

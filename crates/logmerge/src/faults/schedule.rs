@@ -48,6 +48,8 @@ pub enum FaultKind {
     DrainStore,
     /// An administrator evicts a client
     EvictClient,
+    /// A mount is paused past its lease, and again while it replays its uncommitted operations
+    InterruptedReplay,
 }
 
 impl FaultKind {
@@ -125,6 +127,7 @@ impl Schedule {
             *self.kinds.choose_weighted(&mut self.random, FaultKind::get_weight).expect("kinds is not empty");
         let roles: &[_] = match kind {
             FaultKind::DrainStore => &[NodeRole::Store],
+            FaultKind::InterruptedReplay => &[NodeRole::Mount],
             FaultKind::FullDisk | FaultKind::LostReplies => &SERVICE_ROLES,
             _ if kind.destroys_data() => &SERVICE_ROLES,
             _ if self.random.random_bool(0.25) => &[NodeRole::Mount],

@@ -16,6 +16,7 @@ const READ: Request = Request::Read(FILE);
 
 /// A process, a request and its response. Call number N, from 1, lasts from time 10 N to 10 N + 1.
 type Call = (ProcessId, Request, Response);
+const RESUME: Call = (1, Request::Resume, Done);
 
 fn change_file(change: Change) -> Request {
     Request::Change(FILE, change)
@@ -26,7 +27,6 @@ fn create_records(calls: &[Call]) -> Vec<Record> {
         process_id,
         client_name: process_id.to_string(),
         waits_for_admission: process_id == 3,
-        is_mount: process_id == 3,
     });
     let calls = (1..).zip(calls.iter().cloned()).flat_map(|(number, (process_id, request, response))| {
         let (thread_id, time) = (ThreadId { process_id, thread_index: 0, uid: 0 }, 10 * number);
@@ -112,12 +112,13 @@ fn lost_change_is_not_read_from_a_stale_cache() {
 fn change_is_not_lost_while_a_later_one_of_its_client_survives() {
     let calls = [
         (1, change_file(Write(7)), Done),
+        RESUME,
         (1, Request::Change(OTHER_FILE, Write(8)), Done),
         (2, Request::Read(OTHER_FILE), Value(8)),
         (2, READ, Value(ABSENT)),
     ];
     assert_eq!(check_calls(&calls, Some(15)), []);
-    assert_eq!(check_calls(&calls, Some(35)), [NotLinearizable]);
+    assert_eq!(check_calls(&calls, Some(45)), [NotLinearizable]);
 }
 
 #[test]
@@ -257,12 +258,13 @@ fn attempt_without_effect_does_not_show_that_earlier_changes_are_committed() {
     let calls = [
         (1, change_file(Write(7)), Done),
         (1, write, NotFound),
+        RESUME,
         (1, write, Done),
         (2, Request::Read(Object { group_id: 1, slot: 0 }), Value(9)),
         (2, READ, Value(ABSENT)),
     ];
     assert_eq!(check_calls(&calls, Some(25)), []);
-    assert_eq!(check_calls(&calls, Some(35)), [NotLinearizable]);
+    assert_eq!(check_calls(&calls, Some(45)), [NotLinearizable]);
 }
 
 #[test]

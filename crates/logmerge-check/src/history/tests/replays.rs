@@ -6,7 +6,6 @@ const OTHER_READ: Request = Request::Read(OTHER_FILE);
 const EIO: Response = Failed { errno: libc::EIO };
 /// A call of process 1 that waits for its replay.
 const REJOIN: Call = (1, Request::ListGroup(9), Response::Slots(0));
-const RESUME: Call = (1, Request::Resume, Done);
 
 fn create_rejoins(fence_times: &[u64]) -> Vec<Event> {
     let client_ids = std::iter::once(1).chain(4..);
@@ -127,7 +126,8 @@ fn changes_are_refused_only_from_a_fence_until_the_resume_of_their_uid() {
     for (calls, expected_count) in [
         ([&write, &refused, &REJOIN, &refused, &refused], 0),
         ([&write, &refused, &REJOIN, &RESUME, &refused], 1),
-        ([&write, &refused, &REJOIN, &write, &refused], 1),
+        ([&write, &refused, &RESUME, &write, &refused], 1),
+        ([&write, &refused, &REJOIN, &write, &refused], 2),
     ] {
         let violations = check_rejoins(&calls.map(Clone::clone), &[15]);
         assert_eq!(violations, vec![UnexpectedError; expected_count], "{calls:?}");
@@ -135,4 +135,31 @@ fn changes_are_refused_only_from_a_fence_until_the_resume_of_their_uid() {
     let calls = [write.clone(), REJOIN, RESUME, refused.clone()];
     assert_eq!(check_with_other_uid(&calls, 3), [], "another uid was resumed");
     assert_eq!(check_with_other_uid(&[write, refused], 2), [UnexpectedError], "the uid had no change");
+}
+
+#[test]
+fn uid_changes_nothing_between_a_dropped_change_and_its_resume() {
+    let (write, other_write) =
+        ((1, change_file(Write(7)), Done), (1, Request::Change(OTHER_FILE, Write(8)), Done));
+    let mut calls = [write, RESUME, other_write, (2, READ, Value(ABSENT))];
+    assert_eq!(check_rejoins(&calls, &[15]), []);
+    assert_eq!(check_with_other_uid(&calls, 2), [NotLinearizable], "another uid was resumed");
+    calls.swap(1, 2);
+    assert_eq!(check_rejoins(&calls, &[15]), [NotLinearizable]);
+    assert_eq!(check_with_other_uid(&calls, 2), [], "another uid made the change");
+}
+
+#[test]
+fn commit_does_not_fail_after_a_replay_that_refused_no_uid() {
+    let write = (1, change_file(Write(7)), Done);
+    assert_eq!(check_rejoins(&[write.clone(), RESUME, write.clone(), (1, Commit, EIO)], &[15]), []);
+    assert_eq!(check_rejoins(&[write.clone(), REJOIN, write, (1, Commit, EIO)], &[15]), [UnexpectedError]);
+}
+
+#[test]
+fn failed_commit_of_another_thread_does_not_report_a_loss() {
+    let calls =
+        [(1, change_file(Write(7)), Done), (1, Commit, EIO), (1, Commit, Done), (2, READ, Value(ABSENT))];
+    assert_eq!(check_rejoins(&calls, &[15]), []);
+    assert_eq!(check_with_other_uid(&calls, 2), [NotLinearizable]);
 }
