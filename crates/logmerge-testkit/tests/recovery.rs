@@ -689,3 +689,26 @@ async fn shard_server_discards_the_commands_that_a_restore_lost() {
     commit_file(&client, "new").await;
     assert_consistent(&cluster, &["kept", "new"]).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn no_operation_is_replayed_after_a_rollback() {
+    // The survivor's state has the client either as registered or as fenced.
+    for survivor_knows_fence in [false, true] {
+        let cluster = TestCluster::start(Settings::default()).await;
+        cluster.set_merge_paused(true).await;
+        let transport = cluster.create_transport("cut", Role::Client);
+        let client = FileSystem::connect(transport, Options::for_mount("cut")).await.unwrap();
+        commit_file(&client, "kept").await;
+        client.write("uncommitted", "data").await.unwrap();
+        cluster.network().isolate_host("cut");
+        if survivor_knows_fence {
+            assert_files(&connect_client(&cluster).await, &["kept"]).await;
+        }
+        sleep(LEASE).await;
+        roll_back_to_survivor(&cluster).await;
+
+        cluster.network().heal_partitions();
+        assert_eq!(client.create_dir("later").await.unwrap_err().errno(), libc::EIO);
+        assert_consistent(&cluster, &["kept"]).await;
+    }
+}

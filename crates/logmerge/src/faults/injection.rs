@@ -126,7 +126,9 @@ impl Harness {
         }
         for &node in &fault.nodes {
             match fault.kind {
-                FaultKind::Pause | FaultKind::InterruptedReplay => self.nodes.send_signal(node, Signal::CONT)?,
+                FaultKind::Pause | FaultKind::InterruptedReplay => {
+                    self.nodes.send_signal(node, Signal::CONT)?
+                }
                 FaultKind::Terminate => self.nodes.kill_nodes(&[node])?,
                 FaultKind::OldDisk => {
                     self.nodes.kill_nodes(&[node])?;

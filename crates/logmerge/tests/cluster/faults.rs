@@ -24,6 +24,11 @@ fn promises_hold_under_network_faults() {
 }
 
 #[test]
+fn promises_hold_while_replays_are_interrupted() {
+    run_harness("--seed 6 --fault-count 6 --kinds interrupted-replay,evict-client,kill");
+}
+
+#[test]
 fn promises_hold_while_shards_move() {
     run_harness(
         "--seed 5 --fault-count 8 --shard-servers 2 --set rebalance_message_rate=0 --kinds kill,terminate,pause,partition",
