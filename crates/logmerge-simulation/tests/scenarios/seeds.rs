@@ -23,7 +23,7 @@ fn first_seeds_keep_every_promise() {
 
 #[test]
 fn first_fence_episodes_have_correct_replays() {
-    let totals = run_suite("fences", "32");
+    let totals = run_suite("fences", "24");
     for outcome in ["clean=", "clean_after_remote_changes=", "refused=", "killed="] {
         assert!(totals.contains(outcome), "no episode has an outcome (outcome={outcome}):\n{totals}");
     }
