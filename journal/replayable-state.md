@@ -36,6 +36,9 @@ Servers take snapshots at different times. One whose snapshot followed the 960 f
 | The leader sends a snapshot after its first commit | openraft ignores a snapshot that is not ahead of the receiver's committed entries, and the receiver has replayed by then |
 | **The coordinator's snapshot includes the new generation's first entry** | Chosen. Every other server lacks that entry, so Raft itself sends the snapshot. `logmerge-raft/src/upgrade.rs` has the argument |
 
+The first version had a defect, found by reading it again: after a crash between that snapshot and the purge, the coordinator sent the old entries instead, and the others replayed them on their own. A start now completes the purge.
+A test cuts the power after each disk operation of the upgrade; without that fix it fails after the coordinator's 79th. `restart_model.rs` does not model the upgrade.
+
 Of equally recent logs, the restart rule chose the highest server index. It now prefers the server that proposed the last commands. **Limit:** if that server's log is shorter than another, or its disk is lost, a diverged server can coordinate.
 That needs a capacity below 32 MiB and an upgrade from 0.2.0 to 0.3.0 whose followers never received a snapshot since.
 

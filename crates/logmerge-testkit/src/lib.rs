@@ -18,7 +18,7 @@ use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, Store
 use logmerge_rpc::{ClusterCredentials, Credentials, Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Metrics, Settings, StoreConfig};
-use logmerge_server::{ClusterState, Server, ServerFailure, ShardServer};
+use logmerge_server::{ClusterState, Command, Server, ServerFailure, ShardServer};
 use logmerge_store::{StoreNode, StoreOptions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -395,6 +395,16 @@ impl TestCluster {
         self.processes.lock().iter().find_map(|(node, (process, _))| {
             matches!(process, Process::Server(server) if server.is_leader()).then_some(*node)
         })
+    }
+
+    /// Proposes `command` at the leader, without waiting for its output.
+    pub async fn propose_command(&self, command: Command) {
+        let leader = self.wait_for_leader().await;
+        let replica = match &self.processes.lock()[&leader].0 {
+            Process::Server(server) => server.replica().clone(),
+            _ => unreachable!("the leader is a server"),
+        };
+        drop(replica.wait_for_leadership().await.propose(command));
     }
 
     /// Returns the error at which a running server's process would have exited, if there was one.

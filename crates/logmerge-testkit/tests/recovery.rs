@@ -322,6 +322,24 @@ async fn stop_nodes(cluster: &TestCluster, nodes: &[NodeId]) {
 }
 
 #[tokio::test(start_paused = true)]
+async fn servers_whose_replay_disagrees_with_a_logged_digest_do_not_serve() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    commit_file(&connect_client(&cluster).await, "file").await;
+    assert!(cluster.get_leader_state().await.needs_digest());
+    sleep(LEASE / 5).await;
+    assert!(!cluster.get_leader_state().await.needs_digest());
+
+    cluster.propose_command(logmerge_server::Command::CheckDigest(0)).await;
+    for _ in 0..2 {
+        assert_no_leader(&cluster).await;
+        let failure = SERVERS.into_iter().find_map(|node| cluster.find_server_failure(node)).unwrap();
+        assert!(failure.to_string().contains("state digest mismatch"), "{failure}");
+        stop_nodes(&cluster, &SERVERS).await;
+        start_servers(&cluster, &[0, 1, 2]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn statfs_waits_until_the_stores_have_verified_the_restarted_servers() {
     let cluster = TestCluster::start(Settings::default()).await;
     let client = connect_client(&cluster).await;

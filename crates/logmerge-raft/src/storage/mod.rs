@@ -31,7 +31,7 @@ pub(crate) use log_store::LogStore;
 use logmerge_format::FORMAT_VERSION;
 use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
-use segments::{LogEnd, SegmentWriter, get_segment_name, read_segments};
+use segments::{LogEnd, SegmentWriter, has_earlier_frames, read_segments};
 use snapshot::SNAPSHOT_NAME;
 pub(crate) use snapshot::{ChunkPosition, Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
 
@@ -162,7 +162,7 @@ impl<S: StateMachine> DiskContents<S> {
                     Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                contents.needs_upgrade = has_earlier_version(&*directory.disk, &get_segment_name(0))?;
+                contents.needs_upgrade = has_earlier_frames(&*directory.disk)?;
             }
             Err(error) => return Err(error),
         }
@@ -257,7 +257,11 @@ impl<S: StateMachine> Storage<S> {
             }
             let mut writer = SegmentWriter::open(disk, log_end, (log_size_bytes / SEGMENTS_PER_LOG).max(1))?;
             identity.write_generation(disk, generation)?;
-            if let Some(record) = log.align_with_snapshot(applied.meta.last_log_id) {
+            let snapshot_end = applied.meta.last_log_id;
+            // An upgrade may have stopped before its purge. No other server may get the entries that its snapshot replaces.
+            let is_purge_due = !needs_upgrade && log.last_purged < snapshot_end && has_earlier_frames(disk)?;
+            let due_purge = snapshot_end.filter(|_| is_purge_due).map(Record::Purge);
+            if let Some(record) = log.align_with_snapshot(snapshot_end).or(due_purge) {
                 let mut payload = Vec::new();
                 encode_value(&record, &mut payload);
                 writer.append(disk, &payload, 0)?;

@@ -12,13 +12,15 @@ use std::sync::Arc;
 
 use logmerge_runtime::{Disk, DiskFile};
 
-use super::frame::{contains_frame, create_corruption_error, decode_frame, encode_frame, read_contents};
+use super::frame::{
+    contains_frame, create_corruption_error, decode_frame, encode_frame, has_earlier_version, read_contents,
+};
 
 const NAME_PREFIX: &str = "raft-log-";
 /// A segment is filled with zeros this far ahead, so that most syncs change no file system metadata.
 const PREALLOCATION_BYTES: u64 = 256 << 10;
 
-pub(super) fn get_segment_name(number: u64) -> String {
+fn get_segment_name(number: u64) -> String {
     format!("{NAME_PREFIX}{number:012}")
 }
 
@@ -64,6 +66,13 @@ fn list_segments(disk: &dyn Disk) -> io::Result<Vec<u64>> {
         names.iter().filter_map(|name| name.strip_prefix(NAME_PREFIX)?.parse().ok()).collect();
     numbers.sort_unstable();
     Ok(numbers)
+}
+
+/// Whether the log starts with a frame of an earlier format version.
+pub(super) fn has_earlier_frames(disk: &dyn Disk) -> io::Result<bool> {
+    list_segments(disk)?
+        .first()
+        .map_or(Ok(false), |number| has_earlier_version(disk, &get_segment_name(*number)))
 }
 
 /// Passes each payload before the first invalid frame to `visit`, which returns a bound above its entry indexes.

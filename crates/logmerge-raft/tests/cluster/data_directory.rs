@@ -12,7 +12,7 @@ use tokio::time::sleep;
 use crate::harness::{CLUSTER_ID, Cluster};
 use crate::history::{Command, HashChain};
 
-fn read_files(disk: &SimulatedDisk) -> Vec<(String, Vec<u8>)> {
+pub fn read_files(disk: &SimulatedDisk) -> Vec<(String, Vec<u8>)> {
     let read_file = |name: String| {
         let file = disk.open_file(&name).unwrap();
         let mut contents = vec![0; file.get_length().unwrap() as usize];

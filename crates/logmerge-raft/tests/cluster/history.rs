@@ -1,7 +1,7 @@
 //! The state machine under test, and the check that it keeps every acknowledged command.
 
 use bytes::Bytes;
-use logmerge_raft::{Leadership, NotLeader, StateMachine};
+use logmerge_raft::{Leadership, NotLeader, ReplayRules, StateMachine};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -30,6 +30,8 @@ pub struct HashChain {
     hashes: imbl::Vector<u64>,
     /// The last padding that was not empty, so that a test can make snapshots large.
     pub padding: Bytes,
+    /// The calls of `set_replay_rules` that this state includes.
+    pub upgrade_count: u32,
 }
 
 impl HashChain {
@@ -58,6 +60,10 @@ impl StateMachine for HashChain {
             self.padding = command.padding;
         }
         (command.value, Prefix { length: log_index, hash })
+    }
+
+    fn set_replay_rules(&mut self, _rules: ReplayRules) {
+        self.upgrade_count += 1;
     }
 }
 

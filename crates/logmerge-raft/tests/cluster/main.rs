@@ -6,3 +6,4 @@ mod history;
 mod leadership;
 mod random_faults;
 mod restarts;
+mod upgrades;
