@@ -406,6 +406,20 @@ async fn unnamed_file_outlasts_a_fence_and_its_sweep_fails_only_its_descriptor()
 }
 
 #[tokio::test(start_paused = true)]
+async fn unnamed_file_outlasts_a_failover_between_the_fence_and_the_rejoin() {
+    let fixture @ Fixture { cluster, local, .. } = &Fixture::start(&[]).await;
+    let (unnamed, _) = local.create_unnamed(ROOT, 0o600).await.unwrap();
+    local.commit().await.unwrap();
+    local.link(unnamed.inode(), ROOT, "linked").await.unwrap();
+    fixture.fence_local().await;
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    cluster.wait_for_leader().await;
+    sleep(cluster.config().settings.lease * 2).await;
+    assert_eq!(fixture.rejoin().await, []);
+    assert_eq!(fixture.read_remote("linked").await.unwrap(), "");
+}
+
+#[tokio::test(start_paused = true)]
 async fn overwritten_data_counts_toward_the_dirty_limit() {
     let settings = Settings { dirty_limit: ByteSize::mib(4), ..Settings::default() };
     let Fixture { cluster, local, .. } = &Fixture::start_with_settings(settings, &[]).await;

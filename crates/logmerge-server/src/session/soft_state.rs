@@ -131,6 +131,10 @@ impl SoftState {
     pub fn new(settings: &Settings, registered: BTreeSet<ClientId>, now: Duration) -> Self {
         let mut admission = Admission::new(settings.clone());
         admission.unreported_client_count = registered.len() as u64;
+        let mut sweeps = SweepSchedule::new(settings.lease, now);
+        if !registered.is_empty() {
+            sweeps.record_failover(now);
+        }
         Self {
             lease_duration: settings.lease,
             shortest_lease: settings.lease,
@@ -142,7 +146,7 @@ impl SoftState {
             announced_tree_id: TreeId::default(),
             advanced_at: now,
             store_outage_time: Duration::ZERO,
-            sweeps: SweepSchedule::new(settings.lease, now),
+            sweeps,
         }
     }
 

@@ -12,6 +12,8 @@ use super::lease::SILENT_LEASE_LIMIT;
 
 /// However many fences follow each other, a sweep is due after this many leases.
 const MAX_PAUSE_LEASES: u32 = 2 * SILENT_LEASE_LIMIT;
+/// Short, since a change that lacks space waits for a sweep during a pause.
+const FAILOVER_PAUSE_LEASES: u32 = 3;
 
 pub(super) struct SweepSchedule {
     lease_duration: Duration,
@@ -29,6 +31,11 @@ impl SweepSchedule {
             last_sweep_time: now,
             pauses: BTreeMap::new(),
         }
+    }
+
+    /// A new leader does not know which fenced clients have yet to rejoin.
+    pub fn record_failover(&mut self, now: Duration) {
+        self.pauses.insert(ClientId::default(), now + self.lease_duration * FAILOVER_PAUSE_LEASES);
     }
 
     pub fn record_fence(&mut self, client_id: ClientId, last_renewal_time: Duration) {
