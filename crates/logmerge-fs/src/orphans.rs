@@ -21,8 +21,6 @@ use crate::{FileSystem, FileType, Result};
 /// Closed orphans that wait for deletion. Any beyond these are left to the sweeper.
 const MAX_QUEUED_ORPHANS: usize = 1 << 16;
 const SWEEP_BATCH_COUNT: usize = 1024;
-/// A sweep ends after it has waited this part of a lease for a lock.
-const LONG_WAIT_DIVISOR: u32 = 100;
 
 /// What an operation left to do for an inode.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -105,11 +103,12 @@ async fn reclaim_or_postpone(client: &Client, inode: InodeNumber) -> Cleanup {
 
 /// The holder of a lock reports its opens only when that is revoked. It can keep its caches if only a shared lock is requested.
 ///
-/// Ends the sweep after a long wait for that lock. Its holder may have been fenced, and the leader then decides when to sweep again.
+/// Ends the sweep after half a lease of waiting for that lock. Its holder may have been fenced, and the leader then decides when
+/// to sweep again.
 async fn reclaim_unless_open(client: &Client, inode: InodeNumber) -> Result<ControlFlow<()>> {
     let start_time = Instant::now();
     lock_inode(client, inode).await?;
-    if start_time.elapsed() > client.transport().environment().settings.lease / LONG_WAIT_DIVISOR {
+    if start_time.elapsed() > client.transport().environment().settings.lease / 2 {
         return Ok(ControlFlow::Break(()));
     }
     if !client.check_open_elsewhere(inode).await? {

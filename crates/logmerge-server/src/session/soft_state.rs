@@ -395,7 +395,14 @@ impl SoftState {
         if self.admission.is_short_of_space {
             self.sweeps.end_pauses();
         }
-        if self.sweeps.is_paused(now) {
+        // A sweep that starts now could get a lock through that client's fence without the long wait that would end it.
+        let is_silent = |client: &ClientState| {
+            let lease = client.lease.lock();
+            lease.get_age(now) > lease.duration / 2
+        };
+        let awaits_silent_client =
+            background_awaited_clients.keys().filter_map(|id| self.clients.get(id)).any(is_silent);
+        if self.sweeps.is_paused(now) || awaits_silent_client {
             self.admission.record_blocked_deletion(now);
         } else if self.sweeps.is_due(now) && self.unreported_ids.is_empty() {
             // A sweep would take the open files of an unreported client for closed, and wait for its locks.
