@@ -1,4 +1,4 @@
-//! Repeats the uncommitted operations after a fence, before any other operation runs.
+//! Repeats the uncommitted operations after a fence, before any other operation runs. See `journal/replay.md`.
 //!
 //! From its first uncommitted operation on, a client logs every operation that it completes, those that only read included. A
 //! replay runs them again in order, under new locks, and compares each read with the logged one. If all are equal, the replay is

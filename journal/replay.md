@@ -1,0 +1,61 @@
+# Replay after a fence
+
+## Problem
+
+A commit covers a client's operations in order. A rejoin broke that: it dropped the uncommitted operations and committed later ones. At 0a3338e a cut of 15 s lost up to 7 s of
+completed calls, also on a node whose files nobody had touched. About 1,100 lines then guessed which later call depended on a lost one, and `cp a b` with a remote `rm a` still lost both files.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Commit each change before its reply | [5 to 17 times slower](synchronous-commits.md) |
+| Replay only if no conflicting lock was granted | Almost never true: such a request is what causes the fence |
+| A prototype of 140 lines, which compared only the reads of changes | Replayed 25 of 27 fences, and was unsound. Two nodes that ran `touch my_flag; test -e other_flag \|\| rm my_copy` both removed their copy, and a journal that it recreated after a lost lock corrupted SQLite |
+| Compare all answers once, before the first write | Unsound by the same example: the other node can set its flag and miss ours between the comparison and the write |
+| Hold every lock until the replay ends | Two replaying clients can deadlock. Not built |
+| Also call a replay clean if no other client was granted a key that it wrote | Shards keep no history and are not replicated, so they cannot tell. Not built |
+| **Log the answers too, and run everything again in order** | In use. A clean replay is an execution by a slow client, so it needs no further argument |
+
+## Details
+
+- **The log** has the arguments of each write and a 63-bit hash of each read. Logging the resulting chunk, as the prototype did, keeps references to blocks that a later commit frees.
+  Reads of chunks are not logged, since the inode item changes with them.
+- **Order** comes from one counter, the log's size, which a change raises while it holds its item shards. An answer only reads it. A thread omits an answer that it has given since the last change.
+- **Size.** The log counts toward `dirty_limit`; in the prototype 500 overwrites of 1 MiB held 562 MiB. Reads never wait for it. Past twice the limit, further answers count as changed.
+- **Cached pages** answer at unknown times. Such a file is compared before each destructive change, again only after a release of its lock, and where its caching ended.
+- **Modified pages** could not simply join the log: the invalidation that produces their writebacks waits for reads, which wait for the replay. They follow it instead. Its last operation takes their
+  exclusive locks, which are kept until the invalidation has ended. A store is an operation only from its writeback on, so a read between the two is compared only if its file is still cached or another change was uncommitted.
+- **Directory times** are written anew, since other clients may have seen later ones.
+- **Moves and changes of owner** are announced after the replay. A move lock inside it could wait for a user that waits for one of the blocked calls.
+
+## Mistakes
+
+- **A released file lock.** The design stopped only for locks that were held at the fence. But a client can lock, write, unlock and be cut off. The next holder reads the old value, the replay finds nothing
+  changed and writes inside that critical section, and the update is lost. Taking the lock again during the replay would also need every unlock to wait for it. So an unlock or downgrade now commits first, as on NFS.
+  That costs one commit for each unlock on a client with uncommitted changes; the effect on throughput is unmeasured.
+- **An append whose offset was returned** was first repeated at the new end, as a changed answer. An existing test showed that `sync` then confirmed a record at an offset where it was not. It is now dropped.
+  A mount's appends are repeated, since their file position is not promised after another node's change.
+- **Pausing the sweeps was not enough.** A sweep that already waited for the cut-off client's lock got it through the fence, and deleted an open `O_TMPFILE` file. Ending a sweep after a wait of a 100th of a lease
+  starved sweeps on slow networks. It now ends after half a lease, and the leader starts no sweep while one waits for a client that has been silent for that long.
+- **The pause is soft state.** A simulated failover between the fence and the rejoin lost such a file. A new leader now pauses for three leases.
+
+## Measurements
+
+Four mounts, three servers and three stores on one shared 32-core host at a load of 60 to 100, with the dev profile and a lease of 2 s. One mount was cut off for 3 s at a random time, twelve times for each row.
+
+| Workload | Fences | Clean | Changes in the log | Why not clean |
+|---|---|---|---|---|
+| `pipeline`, 20 tasks/s | 10 | 10, of which 4 had no change | 0 to 84 | |
+| `pipeline`, 100 tasks/s | 12 | 8, of which 1 had no change | 0 to 182 | A polled `.exitcode` appeared (2), or a task directory was changed (2). One of the four dropped changes |
+| `shared-directory`, 1,000 files/s, with a waiter that forces the fence | 12 | 12 | 1 to 146 | |
+| `churn`, 1,000 files/s, `--time-scale 0.05` | 12 | 4 | 4 to 101 | Another node removed a file that the mount had just used. Removals are frequent, so all eight dropped changes |
+
+The goal of 9 in 10 under `pipeline` is met at the lower rate and missed at the higher. The remaining cases are changed answers of the same form as the flag example, so comparing values cannot accept them.
+Each replay took under 1 s from the notice of the fence, the new registration included. One of 1,002 changes took 0.6 s.
+
+The log's cost was measured with `bench private --clients 1 --time-scale 0.02`, through the library, against the same build without logging, alternately. The host has no instruction counter.
+
+| Profile | User CPU time per file without the log, µs | With it |
+|---|---|---|
+| dev | 71.5, 72.3, 65.4, 66.9, 74.1 | 84.3, 78.4, 70.3, 77.7, 86.0 |
