@@ -17,12 +17,16 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::data::DataCache;
+use crate::driver::run_writer_probes;
+use crate::inode_uses::run_inode_events;
+use crate::listener::{run_invalidations, run_lock_confirmations, run_orphan_sweeps};
 use crate::metrics::ClientMetrics;
 use crate::operations::loader::ReadRetries;
 use crate::operations::runner::Runner;
+use crate::session::{find_first_leader, run_session};
 use crate::shards::ShardRequest;
 use crate::state::{Lifecycle, Signals, State, StateLock};
-use crate::{ClientError, ClientListener, Operation, listener, session};
+use crate::{ClientError, ClientListener, Operation};
 
 /// Writes no longer count as progress after this many retries of commits, since every attempt may fail.
 const MAX_COMMIT_REWRITES: u32 = 8;
@@ -138,13 +142,13 @@ impl Client {
                 blocks,
             });
 
-            let connection = session::find_first_leader(&shared).await.map_err(ClientError::Refused)?;
-            tasks.spawn(session::run_session(shared.clone(), connection));
-            tasks.spawn(listener::run_invalidations(shared.clone(), invalidations));
-            tasks.spawn(crate::locks::run_writer_probes(shared.clone()));
-            tasks.spawn(listener::run_orphan_sweeps(shared.clone()));
-            tasks.spawn(listener::run_lock_confirmations(shared.clone()));
-            tasks.spawn(crate::inode_uses::run_inode_events(shared.clone()));
+            let connection = find_first_leader(&shared).await.map_err(ClientError::Refused)?;
+            tasks.spawn(run_session(shared.clone(), connection));
+            tasks.spawn(run_invalidations(shared.clone(), invalidations));
+            tasks.spawn(run_writer_probes(shared.clone()));
+            tasks.spawn(run_orphan_sweeps(shared.clone()));
+            tasks.spawn(run_lock_confirmations(shared.clone()));
+            tasks.spawn(run_inode_events(shared.clone()));
             shared.wait_until(|state| state.client_id).await?;
             Ok(Self { shared, _tasks: Arc::new(tasks) })
         })

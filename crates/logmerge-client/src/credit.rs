@@ -161,7 +161,7 @@ impl State {
             && self.credit.available != Credit::default()
         {
             // The operations may be waiting for a dead client's lock.
-            self.operations.values_mut().for_each(|context| context.reserved_credit = Credit::default());
+            self.operations.clear_reserved_credit();
             self.return_all_credit();
         }
         self.return_committed_credit();
@@ -177,8 +177,8 @@ impl State {
     /// Returns the credit that is neither spent nor reserved, and starts the commit that returns the spent credit.
     pub fn return_all_credit(&mut self) {
         let mut unreserved = std::mem::take(&mut self.credit.available);
-        for context in self.operations.values() {
-            for (kind_index, reserved_bytes) in context.reserved_credit.into_iter().enumerate() {
+        for reserved in self.operations.iter_reserved_credit() {
+            for (kind_index, reserved_bytes) in reserved.into_iter().enumerate() {
                 if unreserved[kind_index] >= reserved_bytes {
                     unreserved[kind_index] -= reserved_bytes;
                     self.credit.available[kind_index] += reserved_bytes;

@@ -11,8 +11,10 @@
 mod advisory;
 mod client;
 mod commit;
+mod contexts;
 mod credit;
 mod data;
+mod driver;
 mod error;
 mod inode_uses;
 mod inodes;
@@ -23,6 +25,7 @@ mod locks;
 mod metrics;
 mod operations;
 mod pages;
+mod prefetch;
 mod reader;
 mod replay;
 mod session;

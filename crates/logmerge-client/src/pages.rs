@@ -37,13 +37,20 @@ impl Client {
         self.shared.state.lock().revocation_delays.record_writeback();
     }
 
+    /// Whether this client may write the time of `directory` but not read it.
+    pub fn is_concurrent_writer(&self, directory: InodeNumber) -> bool {
+        self.shared.state.lock().locks.held().get_mode(&Key::for_directory_time(directory))
+            == Some(LockMode::ConcurrentWrite)
+    }
+
     /// The lock that a new operation could use. A hint, since it may be revoked at any time.
     pub fn get_lock_mode(&self, inode: InodeNumber) -> Option<LockMode> {
         let (state, key) = (self.shared.state.read(), Key::for_inode(inode));
-        let revocation = state.revocations.iter().find(|pending| pending.revocation.required.contains(&key));
+        let revocation =
+            state.locks.revocations().iter().find(|pending| pending.revocation.required.contains(&key));
         match revocation.filter(|_| !state.process.invalidations.contains(inode)) {
             Some(pending) => pending.revocation.retained,
-            None => state.locks.get_mode(&key),
+            None => state.locks.held().get_mode(&key),
         }
     }
 }

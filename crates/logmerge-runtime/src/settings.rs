@@ -9,6 +9,15 @@ use crate::config::{ConfigError, check_range};
 
 const DEFAULT_LEASE: Duration = Duration::from_secs(10);
 
+/// Chooses the locks that a client requests and releases beyond what it must.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LockPredictorKind {
+    #[default]
+    Learning,
+    None,
+    Random,
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
@@ -27,6 +36,10 @@ pub struct Settings {
     pub lock_cache_ranges: usize,
     /// Consecutive shared grants on merged keys after which a client requests whole inode groups.
     pub scan_grants: u32,
+    /// Not in the configuration file. The other kinds only cost time, and let tests check that no promise depends on a
+    /// prediction.
+    #[serde(skip)]
+    pub lock_predictor: LockPredictorKind,
     /// Unmerged names of a directory above which a view lists only its trees.
     pub view_names: usize,
     /// Largest chunk of file data that is stored in its item.
@@ -115,6 +128,7 @@ impl Default for Settings {
             block_cache_size: ByteSize::mib(64),
             lock_cache_ranges: 16_384,
             scan_grants: 24,
+            lock_predictor: LockPredictorKind::default(),
             view_names: 4096,
             inline_data_limit: ByteSize::kib(4),
             log_tree_limit: ByteSize::mib(64),

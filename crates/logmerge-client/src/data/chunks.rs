@@ -9,7 +9,7 @@ use bytes::Bytes;
 use logmerge_format::{CHUNK_BYTES, Chunk, DataBlock, Extent, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
-use super::BlockPart;
+use super::cache::BlockPart;
 use super::splice::{create_zeros, needs_rewrite, rewrite_chunk, splice_extent};
 use crate::items::{Change, Value};
 use crate::keys::parse_item_key;

@@ -6,7 +6,7 @@
 use logmerge_format::{CHUNK_BYTES, Chunk, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
-use super::DataCache;
+use super::cache::DataCache;
 use crate::Operation;
 use crate::items::Changes;
 use crate::keys::parse_item_key;
@@ -31,16 +31,19 @@ impl Operation<'_> {
         if self.misses.loads.is_empty() || fields.kind != KeyKind::Inode && !is_first_chunk {
             return;
         }
-        let Some(name) = self.state.lock_usage.misses.record_load(fields.inode, is_first_chunk) else {
+        let Some(name) = self.state.predictor.predict_sibling_loads(key) else {
             return;
         };
         let Ok(state) = self.get_exclusive_state() else { return };
         let (mut loads, mut cached_chunks) = (Vec::new(), Vec::new());
         let directory = parse_item_key(&name).inode;
         let KeyRange { start, end } = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
-        let mut entries =
-            state.list_cached_entries(directory, &KeyRange::new(name.to_successor(), end), MAX_SIBLING_COUNT);
-        entries.extend(state.list_cached_entries(
+        let mut entries = state.get_lock_view().list_cached_entries(
+            directory,
+            &KeyRange::new(name.to_successor(), end),
+            MAX_SIBLING_COUNT,
+        );
+        entries.extend(state.get_lock_view().list_cached_entries(
             directory,
             &KeyRange::new(start, name),
             MAX_SIBLING_COUNT - entries.len(),
@@ -49,7 +52,7 @@ impl Operation<'_> {
             let (key, lock_range) =
                 (Key::new(sibling, fields.kind, fields.suffix), KeyRange::for_attributes(sibling));
             match state.items.get(&Changes::new(), &key, state.process.tick()) {
-                None if state.locks.is_held(&lock_range, LockMode::Shared) => {
+                None if state.locks.held().is_held(&lock_range, LockMode::Shared) => {
                     loads.push(Load::Sibling { key, slot: state.get_view_slot(&lock_range), reads_blocks })
                 }
                 Some(Some(value)) if reads_blocks => cached_chunks.push(value.into_chunk()),

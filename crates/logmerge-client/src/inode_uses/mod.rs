@@ -73,7 +73,7 @@ impl Operation<'_> {
 
     /// Whether another client had `inode` open when this one was granted its exclusive lock.
     pub fn may_be_open_elsewhere(&self, inode: InodeNumber) -> bool {
-        self.state.open_elsewhere.contains(&inode)
+        self.state.locks.is_open_elsewhere(inode)
     }
 }
 
@@ -119,7 +119,7 @@ impl Client {
 
 impl State {
     fn is_inode_locked(&self, inode: InodeNumber) -> bool {
-        self.locks.is_held(&KeyRange::for_attributes(inode), LockMode::Shared)
+        self.locks.held().is_held(&KeyRange::for_attributes(inode), LockMode::Shared)
     }
 
     /// Call it before sending a release that restricts `range` to `retained`.

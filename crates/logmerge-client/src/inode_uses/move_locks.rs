@@ -19,7 +19,7 @@ use logmerge_format::{HybridTime, InodeNumber, Key};
 use logmerge_rpc::messages::{ChangeId, ClientChangeMessage, InodeChange, MoveLockState, RequestId};
 use tokio::time::timeout;
 
-use super::InodeEvent;
+use super::changes::InodeEvent;
 use crate::client::Shared;
 use crate::state::State;
 use crate::{Client, ClientError, Operation};

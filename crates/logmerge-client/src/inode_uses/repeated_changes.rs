@@ -8,7 +8,7 @@ use std::sync::Arc;
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::{InodeChange, MoveLockState};
 
-use super::MoveLock;
+use super::move_locks::MoveLock;
 use crate::client::Shared;
 
 #[derive(Default)]

@@ -19,27 +19,26 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use bytes::Bytes;
-pub(crate) use change::{Change, Changes};
-pub(crate) use committed::CacheGrowth;
 use crossbeam_utils::CachePadded;
-use eviction::Eviction;
 use logmerge_format::{DataBlock, HybridTime, InodeNumber, Item, Key, KeyKind, KeyRange, Sequence};
 use logmerge_rpc::messages::ItemRange;
 use logmerge_runtime::Settings;
 use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
-pub(crate) use shard::Shard;
-pub(crate) use shard_locks::{ShardLocks, ShardMode};
-pub(crate) use transaction::{
-    FrozenChanges, FrozenTransaction, OpenTransaction, SharedGrowth, TransactionGrowth,
-};
-pub use transaction::{TransactionHandle, TransactionStatus};
-pub(crate) use value::{Value, choose_newer_time, decode_directory_time};
-use views::ViewCache;
-pub(crate) use views::ViewSlot;
 
+pub(crate) use self::change::{Change, Changes};
+pub(crate) use self::committed::CacheGrowth;
+use self::eviction::Eviction;
+pub(crate) use self::shard::Shard;
+pub(crate) use self::shard_locks::{ShardLocks, ShardMode};
+use self::transaction::SharedGrowth;
+pub(crate) use self::transaction::{FrozenChanges, FrozenTransaction, OpenTransaction, TransactionGrowth};
+pub(crate) use self::value::{Value, choose_newer_time, decode_directory_time, validate_value};
+use self::views::ViewCache;
+pub(crate) use self::views::ViewSlot;
 use crate::keys::{
     MAX_SHARD_COUNT, Sharding, get_required_range, get_spanned_inodes, iter_protected_ranges, parse_item_key,
 };
+pub use transaction::{TransactionHandle, TransactionStatus};
 
 /// Views get one part in this many of `item_cache_size`.
 const VIEW_CACHE_DIVISOR: usize = 8;

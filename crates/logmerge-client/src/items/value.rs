@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{Chunk, DirectoryTimeValue, FixedValue};
+use logmerge_format::{Chunk, DirectoryTimeValue, FixedValue, Key, KeyKind};
 
 use super::change::Change;
+use crate::error::ClientError;
 
 #[derive(Clone)]
 pub(crate) struct Value {
@@ -51,4 +52,14 @@ pub(crate) fn choose_newer_time(committed: Option<Bytes>, written: Option<Bytes>
         .into_iter()
         .chain([written?])
         .max_by_key(|bytes| (decode_directory_time(bytes).ctime, bytes.clone()))
+}
+
+/// Checks the values that the client itself decodes.
+pub(crate) fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError> {
+    let result = match key.kind() {
+        Some(KeyKind::Data) => Chunk::decode(value).map(drop),
+        Some(KeyKind::DirectoryTime) => DirectoryTimeValue::decode(value).map(drop),
+        _ => Ok(()),
+    };
+    result.map_err(|source| ClientError::InvalidItem { key: key.clone(), source })
 }

@@ -71,3 +71,20 @@ pub(crate) fn join_ranges(ranges: &mut Vec<KeyRange>) {
         is_joined
     });
 }
+
+/// Neighbouring inodes are locked, and their views requested, in aligned blocks of this many.
+pub(crate) const BLOCK_INODE_COUNT: u64 = u64::BITS as u64;
+
+/// The largest range for which a view is requested in order to read the lock range `required`.
+pub(crate) fn get_view_bounds(required: &KeyRange) -> KeyRange {
+    match parse_item_key(&required.start) {
+        KeyFields { inode, kind: KeyKind::Inode, .. } => {
+            KeyRange::for_aligned_inodes(inode, BLOCK_INODE_COUNT)
+        }
+        // `rmdir` reads both.
+        KeyFields { inode, kind: KeyKind::DirectoryTime | KeyKind::DirectoryEntry, .. } => {
+            KeyRange::for_directory(inode)
+        }
+        KeyFields { inode, kind, .. } => KeyRange::for_kind(inode, kind),
+    }
+}

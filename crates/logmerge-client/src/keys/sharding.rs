@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use crossbeam_utils::CachePadded;
 use logmerge_format::{InodeNumber, KEY_PREFIX_BYTES, Key, KeyKind, KeyRange};
 
-use crate::keys::get_spanned_inodes;
+use super::ranges::get_spanned_inodes;
 
 pub(crate) const MAX_SHARD_COUNT: usize = 256;
 

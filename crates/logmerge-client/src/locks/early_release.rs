@@ -15,11 +15,9 @@ use logmerge_format::{InodeNumber, KeyRange, Sequence};
 use logmerge_rpc::messages::{LockMode, Release, ReleasedLocks, ShardKeys};
 use rangemap::RangeSet;
 
-use super::release::{Restriction, is_permitted};
-use crate::state::State;
-
-/// Items of a commit record that one transferred range may contain.
-const MAX_RECORD_ITEMS: usize = 512;
+use super::cache::LockCache;
+use crate::commit::PendingRecord;
+use crate::keys::{Restriction, is_permitted};
 
 /// The early releases that wait for one frozen transaction.
 struct TransactionReleases {
@@ -56,132 +54,96 @@ impl EarlyReleases {
         self.0.iter().flat_map(|releases| &releases.open_elsewhere)
     }
 
+    /// `locks` are the held parts of the restricted range.
+    pub(super) fn add_release<'a>(
+        &mut self,
+        restriction: &Restriction,
+        record: &PendingRecord,
+        now: Duration,
+        locks: impl Iterator<Item = (KeyRange, LockMode)>,
+        open_elsewhere: impl Iterator<Item = &'a InodeNumber>,
+    ) {
+        let previous = self.0.pop_if(|releases| releases.sequence == record.sequence);
+        let mut releases = previous.unwrap_or_else(|| TransactionReleases {
+            sequence: record.sequence,
+            restrictions: Vec::new(),
+            first_release_time: now,
+            released: ReleasedLocks::default(),
+            open_elsewhere: Vec::new(),
+        });
+        releases.restrictions.push(restriction.clone());
+        releases.released.locks.extend(locks);
+        releases.open_elsewhere.extend(open_elsewhere);
+        releases.released.transaction_number = record.transaction_number;
+        self.0.push(releases);
+    }
+
+    /// The release to repeat after the report on a new stream. It waits for the last record, whose locks a later report may
+    /// restore.
+    pub fn build_repetition(&self, keys: &ShardKeys) -> Option<Release> {
+        let restrictions = self.0.iter().flat_map(|releases| &releases.restrictions);
+        self.build_release(
+            restrictions.filter_map(|(range, retained)| Some((keys.clip_range(range)?, *retained))).collect(),
+        )
+    }
+
+    /// The release that follows the repetition. The shard keeps the retained mode of a restored lock, which a later release may
+    /// have given up.
+    pub fn build_correction(&self, keys: &ShardKeys, locks: &LockCache) -> Option<Release> {
+        let mut ranges = Vec::new();
+        for (range, _) in self.0.iter().flat_map(|releases| &releases.released.locks) {
+            let Some(range) = &keys.clip_range(range) else { continue };
+            let held = RangeSet::from_iter(locks.iter_held(range).map(|lock| lock.0.to_std_range()));
+            ranges.extend(
+                held.gaps(&range.to_std_range()).map(|gap| (KeyRange::new(gap.start, gap.end), None)),
+            );
+        }
+        self.build_release(ranges)
+    }
+
+    fn build_release(&self, ranges: Vec<Restriction>) -> Option<Release> {
+        let awaited_transaction = self.0.last()?.released.transaction_number;
+        (!ranges.is_empty()).then(|| Release { ranges, awaited_transaction, ..Release::default() })
+    }
+
+    /// Call it when the items of the frozen transactions up to `sequence` have been cached. Returns the ranges whose items must be
+    /// discarded, or `None` if there was no release. A release that waits for a later transaction may cover such items too.
+    pub(super) fn finish_releases(&mut self, sequence: Sequence) -> Option<Vec<KeyRange>> {
+        if self.is_empty() {
+            return None;
+        }
+        let restrictions = self.0.iter().flat_map(|releases| &releases.restrictions);
+        let unreadable = restrictions.filter(|(_, retained)| !is_permitted(LockMode::Shared, *retained));
+        let ranges = unreadable.map(|(range, _)| range.clone()).collect();
+        self.0.retain(|releases| releases.sequence > sequence);
+        Some(ranges)
+    }
+
     pub fn list_released_locks(&self) -> Vec<ReleasedLocks> {
         self.0.iter().map(|releases| releases.released.clone()).collect()
     }
 }
 
-impl State {
-    /// Whether all uncommitted changes of `range` are in records that have been sent, and are known to be the newest.
-    pub(super) fn can_release_early(&self, range: &KeyRange) -> bool {
-        !self.has_unsent_changes(range)
-            && self.early_releases.find_blocking_time(range, LockMode::Shared).is_none()
-    }
-
-    /// Call it before the locks are restricted. Returns the number of the record that the release must wait for. That is
-    /// the last one sent, so releases take effect in the order of their transactions.
-    pub(super) fn record_early_release(&mut self, restriction: &Restriction) -> u64 {
-        self.metrics.early_releases.inc();
-        let pending = self.pending_records.last().expect("a dirty range is released only after its record");
-        let previous = self.early_releases.0.pop_if(|releases| releases.sequence == pending.sequence);
-        let mut releases = previous.unwrap_or_else(|| TransactionReleases {
-            sequence: pending.sequence,
-            restrictions: Vec::new(),
-            first_release_time: self.get_monotonic_time(),
-            released: ReleasedLocks::default(),
-            open_elsewhere: Vec::new(),
-        });
-        releases.restrictions.push(restriction.clone());
-        releases.released.locks.extend(self.locks.iter_held(&restriction.0));
-        if let Some((first, last)) = restriction.0.get_locked_inodes() {
-            releases.open_elsewhere.extend(self.open_elsewhere.range(first..=last));
-        }
-        releases.released.transaction_number = pending.transaction_number;
-        self.early_releases.0.push(releases);
-        pending.transaction_number
-    }
-
-    /// Call it after the report on a new stream. Every release waits for the last record, whose locks a later report
-    /// may restore.
-    pub fn repeat_early_releases(&mut self, keys: &ShardKeys) {
-        let Some(last) = self.early_releases.0.last() else { return };
-        let awaited_transaction = last.released.transaction_number;
-        let restrictions = self.early_releases.0.iter().flat_map(|releases| &releases.restrictions);
-        let ranges = Vec::from_iter(
-            restrictions.filter_map(|(range, retained)| Some((keys.clip_range(range)?, *retained))),
-        );
-        if ranges.is_empty() {
-            return;
-        }
-        self.send_release(None, Release { ranges, awaited_transaction, ..Release::default() });
-        // The shard keeps the retained mode of a restored lock, which a later release may have given up.
-        let mut ranges = Vec::new();
-        for (range, _) in self.early_releases.0.iter().flat_map(|releases| &releases.released.locks) {
-            let Some(range) = &keys.clip_range(range) else { continue };
-            let held = RangeSet::from_iter(self.locks.iter_held(range).map(|lock| lock.0.to_std_range()));
-            ranges.extend(
-                held.gaps(&range.to_std_range()).map(|gap| (KeyRange::new(gap.start, gap.end), None)),
-            );
-        }
-        if !ranges.is_empty() {
-            self.send_release(None, Release { ranges, awaited_transaction, ..Release::default() });
-        }
-    }
-
-    /// Call it when the items of the frozen transactions up to `sequence` have been cached. A release that waits for a
-    /// later transaction may cover such items too.
-    pub fn finish_early_releases(&mut self, sequence: Sequence) {
-        if !self.early_releases.is_empty() {
-            for (range, retained) in self.early_releases.0.iter().flat_map(|releases| &releases.restrictions)
-            {
-                if !is_permitted(LockMode::Shared, *retained) {
-                    self.items.discard_range(range);
-                }
-            }
-            self.early_releases.0.retain(|releases| releases.sequence > sequence);
-            self.signals.state_changed.notify_waiters();
-        }
-    }
-
-    /// Caches the pending records' items in a prefix of `keys`, and returns that prefix. Only transfers see them,
-    /// since operations read the frozen transactions first.
-    pub(super) fn cache_record_items(&mut self, mut keys: KeyRange) -> KeyRange {
-        for pending in &self.pending_records {
-            let items = &pending.items[pending.items.partition_point(|item| item.key < keys.start)..];
-            if let Some(excess) = items.get(MAX_RECORD_ITEMS).filter(|item| item.key < keys.end) {
-                keys.end = excess.key.clone();
-            }
-            for item in items.iter().take_while(|item| item.key < keys.end) {
-                self.items.insert_committed_item(item, self.process.tick());
-            }
-        }
-        keys
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use logmerge_format::{Item, Key};
-    use logmerge_runtime::{Environment, Settings};
+    use logmerge_format::Key;
 
     use super::*;
     use crate::keys::get_required_range;
-    use crate::metrics::ClientMetrics;
-    use crate::state::Signals;
 
     /// Its next holder may change it before this client has the second outcome, and a transfer reads the cache.
     #[test]
     fn item_of_the_first_record_is_discarded_under_a_release_that_waits_for_the_second() {
-        let environment = Environment::for_system(Settings::default());
-        let metrics = ClientMetrics::register(&environment.metrics);
-        let signals = Signals::new(tokio::sync::mpsc::unbounded_channel().0);
-        let mut state = State::new(environment, metrics, signals.into());
+        let mut releases = EarlyReleases::default();
         let keys = [b"a", b"b"].map(|name| Key::for_entry(InodeNumber::ROOT, name));
-        state.early_releases.0.push(TransactionReleases {
+        releases.0.push(TransactionReleases {
             sequence: 2,
             restrictions: keys.iter().map(get_required_range).zip([None, Some(LockMode::Shared)]).collect(),
             first_release_time: Duration::ZERO,
             released: ReleasedLocks::default(),
             open_elsewhere: Vec::new(),
         });
-        for key in keys.clone() {
-            state.items.insert_committed_item(&Item { key, sequence: 1, value: Some("value".into()) }, 0);
-        }
-        state.finish_early_releases(1);
-        assert_eq!(
-            keys.map(|key| state.items.get_shard(&key).get_committed(&key, 0)),
-            [None, Some(Some("value".into()))]
-        );
-        assert!(!state.early_releases.is_empty());
+        assert_eq!(releases.finish_releases(1), Some(vec![get_required_range(&keys[0])]));
+        assert!(!releases.is_empty());
     }
 }

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use logmerge_rpc::messages::Credit;
 
-use super::{Operation, StateAccess};
+use super::Operation;
+use super::access::StateAccess;
 use crate::credit::add_credit;
 use crate::items::TransactionGrowth;
 use crate::keys::parse_item_key;

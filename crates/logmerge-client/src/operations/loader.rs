@@ -5,20 +5,17 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use logmerge_btree::NodeReader;
-use logmerge_format::{
-    BlockError, BlockId, Chunk, DirectoryTimeValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange,
-};
+use logmerge_format::{BlockError, BlockId, Chunk, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientLockMessage, LockMode, View};
 use logmerge_runtime::HashSet;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::client::Shared;
+use crate::contexts::{OperationId, UnlockedTime};
 use crate::data::{BlockPart, LoadedBlocks};
-use crate::items::{CacheGrowth, Change, Shard, ViewSlot, choose_newer_time};
-use crate::keys::{get_required_range, get_required_scan_range};
-use crate::locks::get_view_bounds;
-use crate::operations::runner::{OperationId, UnlockedTime};
+use crate::items::{CacheGrowth, Change, Shard, ViewSlot, choose_newer_time, validate_value};
+use crate::keys::{get_required_range, get_required_scan_range, get_view_bounds};
 use crate::shards::ShardRequest;
 use crate::state::State;
 use crate::{Client, ClientError, ViewReader};
@@ -60,21 +57,11 @@ impl State {
         if let Some(slot) = self.items.views.get(required) {
             return slot.clone();
         }
-        let range = self.locks.extend_readable_range(required, &get_view_bounds(required));
+        let range = self.locks.held().extend_readable_range(required, &get_view_bounds(required));
         let slot = Arc::new(ViewSlot { range, view: OnceCell::new(), created_tick: self.advance_tick() });
         self.items.views.insert(&slot.range, slot.clone());
         slot
     }
-}
-
-/// Checks the values that the client itself decodes.
-pub(crate) fn validate_value(key: &Key, value: &Bytes) -> Result<(), ClientError> {
-    let result = match key.kind() {
-        Some(KeyKind::Data) => Chunk::decode(value).map(drop),
-        Some(KeyKind::DirectoryTime) => DirectoryTimeValue::decode(value).map(drop),
-        _ => Ok(()),
-    };
-    result.map_err(|source| ClientError::InvalidItem { key: key.clone(), source })
 }
 
 impl Client {
@@ -82,7 +69,7 @@ impl Client {
     /// miss other clients' uncommitted changes. Not for directory times or chunks.
     pub async fn read_without_revoking(&self, key: &Key) -> Result<Option<Bytes>, ClientError> {
         let (shared, range) = (&self.shared, get_required_range(key));
-        if shared.state.lock().locks.is_held(&range, LockMode::Shared) {
+        if shared.state.lock().locks.held().is_held(&range, LockMode::Shared) {
             let read = |operation: &mut crate::Operation<'_>| {
                 operation.declare_internal();
                 Ok(operation.get(key, LockMode::Shared)?)
@@ -207,7 +194,7 @@ impl Shared {
                 };
                 let result = self.read_value(&self.nodes, &view, &Key::for_directory_time(directory)).await;
                 if let Some(operation_id) = operation_id
-                    && let Some(context) = self.state.lock().operations.get_mut(&operation_id)
+                    && let Some(context) = self.state.lock().operations.get_mut(operation_id)
                 {
                     // After an error the operation requests the time again, and gets a new view.
                     context.unlocked_times.remove(&directory);
@@ -221,11 +208,11 @@ impl Shared {
                 let state = &mut *self.state.lock();
                 // While its exclusive lock is pinned, nobody has opened the inode since.
                 match operation_id
-                    .and_then(|id| state.operations.get_mut(&id))
+                    .and_then(|id| state.operations.get_mut(id))
                     .filter(|context| context.pinned_tick.is_some())
                 {
                     Some(context) if is_open => context.confirmed_open_inodes.push(inode),
-                    Some(_) => drop(state.open_elsewhere.remove(&inode)),
+                    Some(_) => state.locks.remove_open_elsewhere(inode),
                     None => {}
                 }
             }

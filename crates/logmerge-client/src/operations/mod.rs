@@ -11,7 +11,6 @@ pub(crate) mod snapshot;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use access::StateAccess;
 use bytes::Bytes;
 use logmerge_format::{
     DirectoryTimeValue, FixedValue, HybridTime, InodeNumber, Key, KeyFields, KeyKind, KeyRange,
@@ -20,7 +19,9 @@ use logmerge_format::{
 use logmerge_rpc::messages::LockMode;
 use smallvec::SmallVec;
 
+use self::access::StateAccess;
 use crate::client::Shared;
+use crate::contexts::{OperationContext, UnlockedTime};
 use crate::data::LoadedBlocks;
 use crate::inodes::get_group_tail;
 use crate::items::{
@@ -28,7 +29,7 @@ use crate::items::{
 };
 use crate::keys::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
 use crate::operations::loader::Load;
-use crate::operations::runner::{MAX_REQUEST_LOCKS, OperationContext, UnlockedTime};
+use crate::operations::runner::MAX_REQUEST_LOCKS;
 use crate::replay::{Step, Trace};
 use crate::state::State;
 use crate::{Blocked, TransactionHandle, ViewReader};
@@ -112,7 +113,7 @@ impl Operation<'_> {
             .get_value(key, mode)
             .inspect_err(|_| self.read_siblings_ahead(key, false))?
             .map(|value| value.bytes);
-        self.state.lock_usage.misses.record_read(key, mode, value.as_deref());
+        self.state.predictor.record_read(key, mode, value.as_deref());
         self.trace.add_read(key, mode, value.as_ref());
         Ok(value)
     }
@@ -199,8 +200,8 @@ impl Operation<'_> {
     /// Whether [`Self::get_directory_time`] needs no request to the leader.
     pub fn is_directory_time_readable(&mut self, directory: InodeNumber) -> bool {
         let (key, tick) = (Key::for_directory_time(directory), self.state.process.tick());
-        self.state.locks.get_mode(&key).is_some_and(|mode| mode.includes(LockMode::Shared))
-            && !self.state.revocations.iter().any(|pending| pending.forbids_reading(&key))
+        self.state.locks.held().get_mode(&key).is_some_and(|mode| mode.includes(LockMode::Shared))
+            && !self.state.locks.revocations().iter().any(|pending| pending.forbids_reading(&key))
             && self.lock_shard(directory, ShardMode::Read).is_ok()
             && (self.state.get_shard(&key).get_committed(&key, tick).is_some()
                 || self.state.items.views.get(&get_required_range(&key)).is_some())
@@ -260,7 +261,7 @@ impl Operation<'_> {
     /// Locks the inode exclusively. A report by another client is confirmed with the leader.
     pub fn is_open_elsewhere(&mut self, inode: InodeNumber) -> Result<bool, Blocked> {
         self.lock_key(&Key::for_inode(inode), LockMode::Exclusive)?;
-        let is_reported = self.state.open_elsewhere.contains(&inode);
+        let is_reported = self.state.locks.is_open_elsewhere(inode);
         if is_reported
             && !self.context.as_ref().is_some_and(|context| context.confirmed_open_inodes.contains(&inode))
         {
@@ -397,16 +398,13 @@ impl<'a> Operation<'a> {
     }
 
     pub(crate) fn lock_key(&mut self, key: &Key, mode: LockMode) -> Result<(), Blocked> {
-        if self.context.is_some()
-            || !self.state.revocations.is_empty()
-            || !self.state.early_releases.is_empty()
-        {
+        if self.context.is_some() || self.state.locks.has_restrictions() {
             return self.lock_range(get_required_range(key), mode);
         }
         let fields = parse_item_key(key);
-        self.state.lock_usage.record_use(fields.inode, mode);
+        self.state.locks.recent_uses().record_use(fields.inode, mode);
         let lock_key = if fields.kind == KeyKind::Data { &Key::for_inode(fields.inode) } else { key };
-        match self.state.locks.get_mode(lock_key) {
+        match self.state.locks.held().get_mode(lock_key) {
             Some(held) if held.includes(mode) => self.lock_key_shard(fields, mode),
             _ => Err(self.mark_blocked()),
         }
@@ -414,12 +412,15 @@ impl<'a> Operation<'a> {
 
     pub(crate) fn lock_range(&mut self, range: KeyRange, mode: LockMode) -> Result<(), Blocked> {
         let fields = parse_item_key(&range.start);
-        self.state.lock_usage.record_use(fields.inode, mode);
+        self.state.locks.recent_uses().record_use(fields.inode, mode);
         self.lock_key_shard(fields, mode)?;
-        let is_held = self.state.locks.is_held(&range, mode);
-        let mut revocation_time =
-            self.state.find_blocking_revocation(&range, mode).map(|pending| pending.received_time);
-        let early_release_time = self.state.early_releases.find_blocking_time(&range, mode);
+        let is_held = self.state.locks.held().is_held(&range, mode);
+        let mut revocation_time = self
+            .state
+            .get_lock_view()
+            .find_blocking_revocation(&range, mode)
+            .map(|pending| pending.received_time);
+        let early_release_time = self.state.locks.early_releases().find_blocking_time(&range, mode);
         if let Some(context) = &mut self.context {
             let lock = (range, mode);
             if !context.locks.contains(&lock) {
@@ -485,10 +486,11 @@ impl<'a> Operation<'a> {
         if !needs_name_view {
             return Ok(None);
         }
-        let State { locks, lock_usage, .. } = self.get_exclusive_state()?;
-        let prefix = lock_usage.missed_names.record_miss(key);
-        Ok(prefix
-            .map(|prefix| locks.extend_readable_range(&required, &KeyRange::new(key.clone(), prefix.end))))
+        let State { locks, predictor, .. } = self.get_exclusive_state()?;
+        let prefix = predictor.predict_name_loads(key);
+        Ok(prefix.map(|prefix| {
+            locks.held().extend_readable_range(&required, &KeyRange::new(key.clone(), prefix.end))
+        }))
     }
 
     pub(crate) fn scan_values(

@@ -3,13 +3,14 @@
 //! It also loads items and blocks without a context, so it pins nothing: a revocation may take its locks meanwhile, and
 //! eviction its items. The runner then continues with exclusive access, which guarantees progress.
 
+use super::Misses;
+use super::access::StateAccess;
 use crate::Operation;
 use crate::client::Shared;
 use crate::data::LoadedBlocks;
 use crate::items::ShardLocks;
 use crate::operations::loader::Load;
 use crate::operations::runner::{Blocker, Body};
-use crate::operations::{Misses, StateAccess};
 use crate::state::Lifecycle;
 
 /// After this many conflicts in one attempt, the operation takes the state exclusively.

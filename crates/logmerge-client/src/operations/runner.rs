@@ -8,23 +8,19 @@
 //!   is sent under its first ticket before the pins end. From then on the oldest operation loses nothing that it is granted.
 //!   An operation also keeps the credit that it has waited for while it obtains its locks again.
 
-use std::sync::Arc;
-
-use bytes::Bytes;
-use logmerge_format::{BlockError, InodeNumber, KeyRange};
-use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode, View};
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_format::BlockError;
+use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode};
 use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
 
+use super::Misses;
+use super::access::StateAccess;
 use crate::client::Shared;
+use crate::contexts::{OperationContext, OperationId};
 use crate::data::LoadedBlocks;
-use crate::items::Change;
 use crate::operations::background::is_in_background;
 use crate::operations::loader::{Load, ReadRetries};
 use crate::operations::parallel_attempt::ParallelOutcome;
-use crate::operations::{Misses, StateAccess};
-use crate::shards::RequestHistory;
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
 
@@ -34,45 +30,12 @@ pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
 /// After this many rounds of loads, an operation pins its locks and items.
 const MAX_UNPINNED_ROUNDS: usize = 8;
 
-pub(crate) type OperationId = u64;
-
 /// Calls the operation's closure, and returns whether it succeeded.
 pub(crate) type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
-
-/// The time of a directory with several writers, which one operation reads without a lock.
-#[derive(Clone)]
-pub(crate) enum UnlockedTime {
-    /// `written` is this client's uncommitted time at the moment of the view. It may commit before the read.
-    Unread {
-        /// `None` if that of the grant lacks a commit of this client.
-        view: Option<Arc<View>>,
-        written: Option<Change>,
-    },
-    Read(Option<Bytes>),
-}
 
 /// The first this many requests of an operation omit the shared locks that it holds. Those are mostly of its path, are
 /// seldom revoked, and would make every request lock the shard's partitions of the topmost directories.
 const SHORT_REQUEST_COUNT: usize = 4;
-
-/// What a blocked operation keeps between calls of its closure. A fence discards it.
-#[derive(Default)]
-pub(crate) struct OperationContext {
-    /// The locks that earlier calls needed.
-    pub locks: HashSet<(KeyRange, LockMode)>,
-    /// The other locks that the current call needs.
-    pub new_locks: HashSet<(KeyRange, LockMode)>,
-    /// The tick since which `locks` are pinned.
-    pub pinned_tick: Option<u64>,
-    /// The monotonic time of the last grant, or of the last sign that the operation's future is being polled.
-    pub activity_time: std::time::Duration,
-    pub requests: RequestHistory,
-    pub grant_count: usize,
-    /// The credit that a revocation leaves to the operation.
-    pub reserved_credit: Credit,
-    pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
-    pub confirmed_open_inodes: Vec<InodeNumber>,
-}
 
 /// Why a call of the closure did not finish the operation.
 pub(crate) enum Blocker {
@@ -163,7 +126,7 @@ impl<'a> Runner<'a> {
         }
 
         let operation_id = *self.operation_id.get_or_insert(start_tick);
-        let mut context = state.operations.remove(&operation_id).unwrap_or_default();
+        let mut context = state.operations.remove(operation_id).unwrap_or_default();
         let result = self.create_operation(state, Some(&mut context)).call_body(body);
         let wait = match result {
             Ok(()) => {
@@ -245,13 +208,15 @@ impl<'a> Runner<'a> {
         context.requests.is_background = is_in_background();
         let mut locks = Vec::from_iter(context.locks.iter().cloned());
         if !context.requests.has_ticket() || locks.len() > MAX_REQUEST_LOCKS {
-            locks.retain(|(range, mode)| !state.locks.is_held(range, *mode));
+            locks.retain(|(range, mode)| !state.locks.held().is_held(range, *mode));
             locks.truncate(MAX_REQUEST_LOCKS);
         } else if context.grant_count < SHORT_REQUEST_COUNT
             && misses.revocation_time.is_none()
             && !context.requests.is_starving()
         {
-            locks.retain(|(range, mode)| *mode != LockMode::Shared || !state.locks.is_held(range, *mode));
+            locks.retain(|(range, mode)| {
+                *mode != LockMode::Shared || !state.locks.held().is_held(range, *mode)
+            });
         }
         state.request_locks(Some(operation_id), &context.requests, locks).map(Wait::Grant)
     }
@@ -291,9 +256,10 @@ impl<'a> Runner<'a> {
                     if !self.read_retries.is_stale_view(&error) {
                         // Other clients may reach the stores that this one cannot.
                         let mut state = self.shared.state.lock();
-                        state.unpin_operation(operation_id);
+                        state.operations.unpin_operation(operation_id);
                         if matches!(error, BlockError::Unavailable(_) | BlockError::BadSector(_)) {
-                            state.record_load_failure();
+                            let now = state.get_monotonic_time();
+                            state.revocation_delays.record_load_failure(now);
                         }
                         state.answer_revocations();
                     }
@@ -303,14 +269,6 @@ impl<'a> Runner<'a> {
             },
         }
         Ok(())
-    }
-}
-
-impl State {
-    pub fn unpin_operation(&mut self, operation_id: Option<OperationId>) {
-        if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
-            context.pinned_tick = None;
-        }
     }
 }
 
@@ -357,7 +315,7 @@ impl Drop for Runner<'_> {
     fn drop(&mut self) {
         if let Some(operation_id) = self.operation_id {
             let mut state = self.shared.state.lock();
-            if let Some(context) = state.operations.remove(&operation_id) {
+            if let Some(context) = state.operations.remove(operation_id) {
                 state.end_credit_reservation(context.reserved_credit);
             }
             state.answer_revocations();

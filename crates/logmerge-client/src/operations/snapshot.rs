@@ -89,10 +89,10 @@ impl Operation<'_> {
     ) -> Result<Scan, Blocked> {
         if listing.client_id == self.state.client_id
             && listing.locked_names.as_ref().is_some_and(|names| names.contains_range(range))
-            && (!self.state.locks.is_held(range, LockMode::Shared)
-                || self.state.find_blocking_revocation(range, LockMode::Shared).is_some())
+            && (!self.state.locks.held().is_held(range, LockMode::Shared)
+                || self.state.get_lock_view().find_blocking_revocation(range, LockMode::Shared).is_some())
         {
-            let view = listing.view.clone().filter(|(_, tick)| *tick > self.state.last_commit_tick);
+            let view = listing.view.clone().filter(|(_, tick)| *tick > self.state.commits.last_commit_tick());
             return Ok(self.take_snapshot(range, None, view.map(|(view, _)| view)));
         }
         self.lock_range(range.clone(), LockMode::Shared)?;
@@ -109,7 +109,7 @@ impl Operation<'_> {
                 return self.scan(range, LockMode::Shared, limit).map(Scan::Items);
             }
             // An older view lacks commits of this client that only the item cache has (I4).
-            if slot.created_tick > self.state.last_commit_tick {
+            if slot.created_tick > self.state.commits.last_commit_tick() {
                 return Ok(self.take_snapshot(range, Some(slot), Some(view)));
             }
             self.get_exclusive_state()?.items.views.remove_range(range);
@@ -137,11 +137,7 @@ impl Client {
                 check(operation)?;
                 if let Ok(scan) = &scan {
                     let entry_count = if let Scan::Items(items) = scan { items.len() } else { limit };
-                    operation
-                        .state
-                        .lock_usage
-                        .misses
-                        .record_listing(parse_item_key(&range.start).inode, entry_count);
+                    operation.state.predictor.record_listing(parse_item_key(&range.start).inode, entry_count);
                 }
                 Ok::<_, E>((scan?, operation.state.client_id))
             });

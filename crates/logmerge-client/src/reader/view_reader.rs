@@ -15,7 +15,7 @@ use logmerge_format::{
 };
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
-use super::MergedCursor;
+use super::merged_cursor::MergedCursor;
 use crate::keys::parse_item_key;
 
 /// A lookup adds a concurrent read for this many log trees that it has read, so at most a fifth of its reads are unnecessary.

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::client::Shared;
-use crate::commit::run_commits;
+use crate::driver::run_commits;
 use crate::shards::maintain_connections;
 use crate::state::Lifecycle;
 

@@ -18,8 +18,8 @@ pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
         let is_commit_stalled = !state.items.frozen.is_empty() && progress_count == previous_count;
         let is_stalled = is_commit_stalled || state.has_recent_load_failure();
         // A load from silent stores is slow before it fails.
-        stalled_period_count =
-            if is_stalled || state.has_slow_load_within(period) { stalled_period_count + 1 } else { 0 };
+        let has_slow_load = state.revocation_delays.has_slow_load_within(period, state.get_monotonic_time());
+        stalled_period_count = if is_stalled || has_slow_load { stalled_period_count + 1 } else { 0 };
         let stall = (is_stalled.then(|| shared.blocks.find_unreachable_stores()))
             .filter(|unreachable_ids| !unreachable_ids.is_empty())
             .map(|unreachable_ids| StoreStall { unreachable_ids, duration: period * stalled_period_count });

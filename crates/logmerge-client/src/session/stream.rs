@@ -64,8 +64,8 @@ impl State {
         self.stream = Some(Stream { sender, requests: HashMap::default(), confirmations: Vec::new() });
         let report = SessionReport {
             first_pending_transaction: self
-                .pending_records
-                .iter()
+                .commits
+                .iter_records()
                 .map(|record| record.transaction_number)
                 .min(),
             advisory_locks: self.advisory_locks.to_vec(),
@@ -85,7 +85,7 @@ impl State {
             last_position: self.process.last_position,
         });
 
-        for pending in &self.pending_records {
+        for pending in self.commits.iter_records() {
             self.queue_message(&pending.message, false);
         }
 
@@ -157,7 +157,7 @@ impl State {
             ServerMessage::Segments { request_id, batch, position } => {
                 self.process.observe_position(position);
                 self.remove_request(request_id);
-                self.free_segments.extend(batch.map(logmerge_format::SegmentId));
+                self.commits.add_segments(batch.map(logmerge_format::SegmentId));
                 self.signals.state_changed.notify_waiters();
             }
             ServerMessage::InodeGroup { request_id, group, position } => {
@@ -167,15 +167,10 @@ impl State {
             }
             ServerMessage::Committed { transaction_number, outcome, raft_index, position } => {
                 self.process.observe_position(position);
-                if let Some(record) =
-                    self.pending_records.iter().find(|record| record.transaction_number == transaction_number)
-                {
-                    self.shards.record_commit(raft_index, &record.items);
-                }
-                self.apply_commit_outcome(transaction_number, outcome);
+                self.apply_commit_outcome(transaction_number, outcome, raft_index);
             }
             ServerMessage::TreesFinalized { last_tree_id } => {
-                self.last_finalized_tree = self.last_finalized_tree.max(Some(last_tree_id));
+                self.commits.record_finalized_trees(last_tree_id);
             }
             ServerMessage::Credit { kind, result } => self.credit.apply_reply(kind, result),
             ServerMessage::RevokeCredit => self.return_all_credit(),

@@ -12,37 +12,10 @@ use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::{ShardRequest, Shards};
-use crate::operations::runner::OperationId;
+use crate::contexts::{OperationId, RequestHistory};
 use crate::state::State;
 
-/// Requests without progress after which an operation pins its parts.
-const MAX_UNPINNED_LOSSES: u32 = 2;
-
 pub(crate) type WaitId = u64;
-
-/// What one operation keeps from its earlier lock requests.
-#[derive(Default)]
-pub(crate) struct RequestHistory {
-    tickets: SmallVec<[(ShardId, Ticket); 2]>,
-    /// The requests that were needed only because the operation had lost a lock.
-    pub loss_count: u32,
-    /// No call waits for the operation.
-    pub is_background: bool,
-}
-
-impl RequestHistory {
-    pub fn has_ticket(&self) -> bool {
-        !self.tickets.is_empty()
-    }
-
-    pub fn is_starving(&self) -> bool {
-        self.loss_count >= MAX_UNPINNED_LOSSES
-    }
-
-    fn get_ticket(&self, shard_id: ShardId) -> Option<Ticket> {
-        self.tickets.iter().find(|ticket| ticket.0 == shard_id).map(|ticket| ticket.1)
-    }
-}
 
 struct Part {
     shard_id: ShardId,
@@ -98,8 +71,9 @@ impl State {
         // Each attempt at a lock that spans shards revokes all writers of a busy directory, so the first must succeed.
         let has_split_lock = parts.iter().map(|part| part.locks.len()).sum::<usize>() > lock_count;
         let is_pinning = parts.len() > 1 && (history.is_starving() || has_split_lock);
-        let is_needed =
-            |part: &Part| part.locks.iter().any(|lock| !self.is_lock_usable(&lock.required, lock.mode));
+        let is_needed = |part: &Part| {
+            part.locks.iter().any(|lock| !self.get_lock_view().is_lock_usable(&lock.required, lock.mode))
+        };
         if parts.len() > 1 && !is_pinning && parts.iter().any(is_needed) {
             parts.retain(|part| is_needed(part));
         }
@@ -171,9 +145,8 @@ impl State {
         };
         let mut wait = self.shards.lock_waits.remove(&wait_id)?;
         let operation_id = wait.operation.as_ref()?.0;
-        let history = &mut self.operations.get_mut(&operation_id)?.requests;
-        history.tickets.retain(|(id, _)| *id != shard_id && self.shards.streams.contains_key(id));
-        history.tickets.push((shard_id, ticket));
+        let history = &mut self.operations.get_mut(operation_id)?.requests;
+        history.set_ticket(shard_id, ticket, |id| self.shards.streams.contains_key(&id));
         wait.parts.iter_mut().for_each(|part| part.is_granted |= part.shard_id == shard_id);
         let Some(next_index) = wait.parts.iter().position(|part| !part.is_granted) else {
             return Some(GrantedPart {
@@ -197,7 +170,7 @@ impl State {
     pub fn iter_pinned_parts(&self) -> impl Iterator<Item = (&KeyRange, LockMode)> {
         let waits = self.shards.lock_waits.values().filter(|wait| {
             wait.pin_timeout.is_some()
-                && wait.operation.as_ref().is_some_and(|operation| self.operations.contains_key(&operation.0))
+                && wait.operation.as_ref().is_some_and(|operation| self.operations.get(operation.0).is_some())
         });
         let parts = waits.flat_map(|wait| &wait.parts).filter(|part| part.is_granted);
         parts.flat_map(|part| &part.locks).map(|lock| (&lock.required, lock.mode))

@@ -15,15 +15,15 @@ use std::sync::Arc;
 use logmerge_format::{InodeNumber, Item, Key, KeyRange};
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
-    ClientHostMessage, ClientLockMessage, ClientReport, ClientShardMessage, HostId, LockMode, ReleasedLocks,
-    RequestId, ServerShardMessage, ShardId, ShardKeys, ShardMap, StreamStart, View,
+    ClientHostMessage, ClientLockMessage, ClientReport, ClientShardMessage, HostId, RequestId,
+    ServerShardMessage, ShardId, ShardKeys, ShardMap, StreamStart, View,
 };
 use logmerge_runtime::HashMap;
 use tokio::sync::{Notify, oneshot};
 
 use self::hosts::Host;
 pub(crate) use self::hosts::maintain_connections;
-pub(crate) use self::lock_requests::{GrantedPart, RequestHistory};
+pub(crate) use self::lock_requests::GrantedPart;
 use self::lock_requests::{LockWait, WaitId};
 use self::recent_commits::RecentCommits;
 use self::routing::DirectoryNotices;
@@ -165,24 +165,18 @@ impl State {
     }
 
     fn build_report(&mut self, keys: &ShardKeys) -> ClientReport {
-        let clip_lock = |(range, mode): (KeyRange, LockMode)| Some((keys.clip_range(&range)?, mode));
         let is_in_shard = |inode: &InodeNumber| keys.contains_inode(*inode);
-        let released = self.early_releases.list_released_locks().into_iter().map(|released| ReleasedLocks {
-            locks: released.locks.into_iter().filter_map(clip_lock).collect(),
-            ..released
-        });
-        let open_elsewhere = self.open_elsewhere.iter().chain(self.early_releases.iter_open_elsewhere());
+
         let report = ClientReport {
-            locks: self.locks.iter_held(&KeyRange::for_all_keys()).filter_map(clip_lock).collect(),
-            released: released.collect(),
             open_inodes: self.process.open_inodes.to_vec().into_iter().filter(is_in_shard).collect(),
-            open_elsewhere: open_elsewhere.copied().filter(is_in_shard).collect(),
+
             used_inodes: self
                 .list_used_inodes()
                 .into_iter()
                 .filter(|inodes| keys.clip_range(&inodes.to_lock_range()).is_some())
                 .collect(),
             time: self.process.hybrid_clock.get_latest_time(),
+            ..self.locks.build_report(keys)
         };
         self.process.open_inodes.mark_reported(&report.open_inodes);
         report
@@ -191,7 +185,7 @@ impl State {
     fn close_shard_streams(&mut self, is_closed: impl Fn(ShardId, &ShardStream) -> bool) {
         let Shards { streams, lock_waits, .. } = &mut self.shards;
         for (shard_id, _) in streams.extract_if(.., |shard_id, stream| is_closed(*shard_id, stream)) {
-            self.revocations.retain(|pending| pending.shard_id != shard_id);
+            self.locks.discard_revocations(shard_id);
             lock_waits.retain(|_, wait| !wait.awaits_shard(shard_id));
         }
         self.answer_revocations();

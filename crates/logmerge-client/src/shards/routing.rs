@@ -154,7 +154,7 @@ impl State {
         for Item { key, sequence, .. } in
             items.iter().filter(|item| item.key.kind() == Some(KeyKind::DirectoryTime))
         {
-            let is_shared = self.locks.get_mode(key) == Some(LockMode::ConcurrentWrite);
+            let is_shared = self.locks.held().get_mode(key) == Some(LockMode::ConcurrentWrite);
             let Some(directory) = key.parse_fields().filter(|_| is_shared).map(|fields| fields.inode) else {
                 continue;
             };
@@ -162,7 +162,7 @@ impl State {
             notices.committed_ctimes.insert(directory, *sequence);
             // A directory whose other names this client holds is not contended.
             let is_due = notices.notified.insert(directory)
-                && self.locks.get_mode(&Key::for_entry(directory, &[])) != Some(LockMode::Exclusive);
+                && self.locks.held().get_mode(&Key::for_entry(directory, &[])) != Some(LockMode::Exclusive);
             let range = KeyRange::for_inodes(directory, directory);
             for (shard_id, _) in self.shards.map.split_range(&range).filter(|_| is_due) {
                 self.shards.queue_message(shard_id, ClientShardMessage::DirectoryCommitted(directory), true);

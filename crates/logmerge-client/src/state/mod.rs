@@ -1,35 +1,39 @@
 //! Everything that the client's [lock](StateLock) protects. Methods on it never wait.
 
+mod commits;
+mod deadlines;
+mod grants;
 mod hybrid_clock;
 mod lease;
 mod lock;
 mod process;
+mod releases;
+mod revocations;
+mod shared_directories;
 mod signals;
+mod transfers;
 
-use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use lock::StateLock;
-use logmerge_format::{ClientId, HybridTime, InodeNumber, SegmentId, TreeId};
+use logmerge_format::{ClientId, HybridTime, InodeNumber};
 use logmerge_rpc::messages::{AdvisoryLockSet, StoreStall};
-use logmerge_runtime::{Environment, HashMap};
-pub(crate) use process::Lifecycle;
-use process::ProcessState;
-pub(crate) use signals::Signals;
+use logmerge_runtime::Environment;
 
-use crate::commit::PendingRecord;
+pub(crate) use self::lock::StateLock;
+pub(crate) use self::process::Lifecycle;
+use self::process::ProcessState;
+pub(crate) use self::signals::Signals;
+use crate::commit::Commits;
+use crate::contexts::BlockedOperations;
 use crate::credit::CreditAccount;
 use crate::inode_uses::InodeUses;
 use crate::inodes::FreeInodes;
 use crate::items::Items;
 use crate::listener::Invalidation;
-use crate::locks::{
-    EarlyReleases, Loans, LockCache, LockUsage, OfferHistory, PendingRevocation, RevocationDelays, ScanLocks,
-    VolatileLocks,
-};
+use crate::locks::{LockView, Locks, RevocationDelays, WriterProbes};
 use crate::metrics::ClientMetrics;
-use crate::operations::runner::{OperationContext, OperationId};
+use crate::prefetch::{LockPredictor, create_predictor};
 use crate::session::stream::Stream;
 use crate::shards::Shards;
 
@@ -45,20 +49,13 @@ pub(crate) struct State {
     pub stream: Option<Stream>,
     pub inode_uses: InodeUses,
     pub shards: Shards,
-    pub locks: LockCache,
-    pub lock_usage: LockUsage,
-    pub loans: Loans,
-    pub early_releases: EarlyReleases,
-    pub scan_locks: ScanLocks,
-    pub volatile_locks: VolatileLocks,
-    pub offer_history: OfferHistory,
-    pub pending_probes: Vec<crate::locks::PendingProbe>,
+    pub locks: Locks,
+    pub predictor: Box<dyn LockPredictor>,
+    pub writer_probes: WriterProbes,
     pub items: Items,
     pub credit: CreditAccount,
     pub free_inodes: FreeInodes,
-    pub free_segments: VecDeque<SegmentId>,
-    /// Exclusively locked inodes that another client had open at the time of the grant.
-    pub open_elsewhere: BTreeSet<InodeNumber>,
+
     /// Survives a fence.
     pub advisory_locks: AdvisoryLockSet,
     /// The id under which `advisory_locks` were held, until the next registration has reclaimed them.
@@ -67,51 +64,54 @@ pub(crate) struct State {
     pub store_stall: Option<StoreStall>,
     /// Survives a fence.
     pub lock_attempts: Vec<crate::advisory::LockAttempt>,
-    /// The operations that have been blocked and have not finished.
-    pub operations: HashMap<OperationId, OperationContext>,
-    /// At most two, oldest first.
-    pub pending_records: Vec<PendingRecord>,
-    /// The tick at which the last committed transaction had moved to the item cache.
-    pub last_commit_tick: u64,
-    pub last_finalized_tree: Option<TreeId>,
-    /// Oldest first.
-    pub revocations: Vec<PendingRevocation>,
+    pub operations: BlockedOperations,
+    pub commits: Commits,
     pub revocation_delays: RevocationDelays,
+}
+
+/// A macro, so that it borrows only these fields.
+macro_rules! borrow_lock_view {
+    ($state:ident) => {
+        LockView {
+            settings: &$state.environment.settings,
+            tick: $state.process.tick(),
+            locks: &$state.locks,
+            items: &$state.items,
+            commits: &$state.commits,
+            operations: &$state.operations,
+            open_inodes: &$state.process.open_inodes,
+            free_inodes: &$state.free_inodes,
+            invalidations: (!$state.process.replay_gate.ignores_invalidations())
+                .then_some(&$state.process.invalidations),
+        }
+    };
 }
 
 impl State {
     pub fn new(environment: Environment, metrics: ClientMetrics, signals: Arc<Signals>) -> Self {
         Self {
             items: Items::new(&environment.settings),
+            predictor: create_predictor(&environment),
             environment,
             metrics,
             signals,
             process: ProcessState::default(),
             client_id: None,
             shards: Shards::default(),
-            locks: LockCache::default(),
-            lock_usage: LockUsage::default(),
-            loans: Loans::default(),
-            early_releases: EarlyReleases::default(),
-            scan_locks: ScanLocks::default(),
-            volatile_locks: VolatileLocks::default(),
+            locks: Locks::default(),
             inode_uses: InodeUses::default(),
-            pending_probes: Vec::new(),
-            offer_history: OfferHistory::default(),
+            writer_probes: WriterProbes::default(),
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),
-            free_segments: VecDeque::new(),
-            open_elsewhere: BTreeSet::new(),
+
             advisory_locks: AdvisoryLockSet::default(),
             fenced_client_id: None,
             store_stall: None,
             lock_attempts: Vec::new(),
-            operations: HashMap::default(),
-            pending_records: Vec::new(),
-            last_commit_tick: 0,
-            last_finalized_tree: None,
+            operations: BlockedOperations::default(),
+            commits: Commits::default(),
             stream: None,
-            revocations: Vec::new(),
+
             revocation_delays: RevocationDelays::default(),
         }
     }
@@ -120,9 +120,11 @@ impl State {
     pub fn reset_registration(&mut self) -> Items {
         self.process.lease.clear_expiry();
         let open_inodes = self.process.open_inodes.to_vec();
+        let mut commits = Commits::default();
+        // A record may have applied unanswered, and the view of a listing outlives the fence.
+        commits.set_last_commit_tick(self.advance_tick());
         let rejoining = Self {
-            // A record may have applied unanswered, and the view of a listing outlives the fence.
-            last_commit_tick: self.advance_tick(),
+            commits,
             process: std::mem::take(&mut self.process),
             inode_uses: self.inode_uses.reset_registration(open_inodes),
             advisory_locks: std::mem::take(&mut self.advisory_locks),
@@ -131,6 +133,14 @@ impl State {
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
         std::mem::replace(self, rejoining).items
+    }
+
+    pub fn get_lock_view(&self) -> LockView<'_> {
+        borrow_lock_view!(self)
+    }
+
+    fn split_predictor(&mut self) -> (&mut dyn LockPredictor, LockView<'_>) {
+        (&mut *self.predictor, borrow_lock_view!(self))
     }
 
     pub fn advance_lifecycle(&mut self, lifecycle: Lifecycle) {
@@ -170,11 +180,7 @@ impl State {
 
     /// Eviction keeps what an operation has used since it pinned its locks, so that it finishes with any cache size.
     pub fn get_protected_tick(&self) -> u64 {
-        self.operations
-            .values()
-            .filter_map(|context| context.pinned_tick)
-            .min()
-            .unwrap_or(self.process.tick() + 1)
+        self.operations.find_oldest_pin_tick().unwrap_or(self.process.tick() + 1)
     }
 
     pub fn evict_cache_entries(&mut self) {

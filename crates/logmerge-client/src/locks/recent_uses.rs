@@ -5,6 +5,7 @@ use std::ops::RangeInclusive;
 
 use crossbeam_utils::CachePadded;
 use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::LockMode;
 use parking_lot::Mutex;
 use thread_local::ThreadLocal;
 
@@ -30,17 +31,17 @@ impl Periods {
 }
 
 #[derive(Default)]
-pub(crate) struct UsedInodes(ThreadLocal<CachePadded<Mutex<Periods>>>);
+pub(crate) struct RecentUses(ThreadLocal<CachePadded<Mutex<Periods>>>);
 
-impl UsedInodes {
-    pub fn record_use(&self, inode: InodeNumber, is_write: bool) {
+impl RecentUses {
+    pub fn record_use(&self, inode: InodeNumber, mode: LockMode) {
         let mut periods = self.0.get_or_default().lock();
         if periods.0[0].len() >= MAX_PERIOD_WORDS {
             periods.start_period();
         }
         let bits = periods.0[0].entry(inode.0 / WORD_INODE_COUNT).or_default();
         bits.used |= 1 << (inode.0 % WORD_INODE_COUNT);
-        bits.written |= u64::from(is_write) << (inode.0 % WORD_INODE_COUNT);
+        bits.written |= u64::from(mode != LockMode::Shared) << (inode.0 % WORD_INODE_COUNT);
     }
 
     pub fn start_period(&mut self) {
@@ -87,8 +88,8 @@ mod tests {
 
     #[test]
     fn use_on_another_thread_is_found_exactly_and_for_two_periods() {
-        let mut used = UsedInodes::default();
-        std::thread::scope(|scope| drop(scope.spawn(|| used.record_use(InodeNumber(130), false))));
+        let mut used = RecentUses::default();
+        std::thread::scope(|scope| drop(scope.spawn(|| used.record_use(InodeNumber(130), LockMode::Shared))));
         let to_range = |first, last| InodeNumber(first)..=InodeNumber(last);
         let results = [(0, 129), (130, 130), (5, 900), (131, 900)]
             .map(|(first, last)| used.is_used_in_period(to_range(first, last)));

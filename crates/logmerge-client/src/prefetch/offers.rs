@@ -1,18 +1,17 @@
 //! What a holder releases beyond the required range of a revocation: the idle locks in the requester's [`Footprint`].
-//! Nothing here affects correctness, since `State::is_releasable` guards every offer.
+//! Nothing here affects correctness, since `IdleLock` guards every offer.
 
-use logmerge_format::{
-    ClientId, EntryValue, FixedValue, InodeGroup, InodeNumber, InodeValue, Key, KeyFields, KeyKind, KeyRange,
-};
+use logmerge_format::{ClientId, EntryValue, InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     Footprint, Likelihood, LockMode, MAX_PREFETCHED_INODES, PrefetchSource, Revocation,
 };
 use logmerge_runtime::HashSet;
 
-use super::policy::{BLOCK_INODE_COUNT, REGION_INODE_COUNT};
+use super::predictor::Offers;
+use super::usage::REGION_INODE_COUNT;
 use crate::items::Changes;
-use crate::keys::{get_spanned_inodes, join_ranges};
-use crate::state::State;
+use crate::keys::{BLOCK_INODE_COUNT, get_retained_mode, get_spanned_inodes};
+use crate::locks::{IdleLock, LockView};
 
 /// A directory that is being written is offered repeatedly only up to this many entries.
 const MAX_SMALL_DIRECTORY_ENTRIES: usize = 32;
@@ -22,16 +21,8 @@ const NEWEST_ENTRY_COUNT: usize = 2;
 const CONSECUTIVE_NAME_THRESHOLD: u32 = 8;
 const MAX_OFFERED_NAMES: usize = 64;
 
-/// A lock range and the mode that the requester is to get.
-pub(super) type Offer = (KeyRange, LockMode);
-
-/// The strongest mode that is compatible with `mode`.
-pub(super) fn get_retained_mode(mode: LockMode) -> Option<LockMode> {
-    (mode != LockMode::Exclusive).then_some(mode)
-}
-
 #[derive(Default)]
-pub(crate) struct OfferHistory {
+pub(super) struct OfferHistory {
     /// For this period and the previous one: the names of large directories that were desired while this client wrote there.
     busy_ranges: [HashSet<KeyRange>; 2],
     /// The directory and the requester of the last revoked single name, and how often in succession they were these.
@@ -53,17 +44,18 @@ impl OfferHistory {
 }
 
 struct OfferBuilder<'a> {
-    state: &'a mut State,
+    view: LockView<'a>,
+    history: &'a mut OfferHistory,
     required: &'a KeyRange,
-    /// The requester lists directories.
-    offers: Vec<Offer>,
+    offers: Vec<IdleLock>,
+    walked_directory: Option<InodeNumber>,
 }
 
 impl PrefetchSource for OfferBuilder<'_> {
     /// What cannot be offered exclusively is offered shared, and of a directory in use only the attributes.
     fn take_range(&mut self, range: &KeyRange, mode: LockMode) -> Vec<EntryValue> {
         let Some(KeyFields { inode, kind, .. }) = range.start.parse_fields() else { return Vec::new() };
-        let entries = self.state.list_cached_entries(inode, range, MAX_PREFETCHED_INODES);
+        let entries = self.view.list_cached_entries(inode, range, MAX_PREFETCHED_INODES);
         let is_offered = (entries.len() <= MAX_SMALL_DIRECTORY_ENTRIES || !self.keeps_names(inode, range))
             && (self.try_offer(range, mode)
                 || mode == LockMode::Exclusive && self.try_offer(range, LockMode::Shared));
@@ -77,31 +69,28 @@ impl PrefetchSource for OfferBuilder<'_> {
     }
 
     fn list_entries(&mut self, directory: InodeNumber, limit: usize) -> Vec<(Key, EntryValue)> {
-        self.state.list_cached_entries(directory, &KeyRange::for_directory(directory), limit)
+        self.view.list_cached_entries(directory, &KeyRange::for_directory(directory), limit)
     }
 }
 
 impl OfferBuilder<'_> {
     /// Returns whether this client will hold nothing in `range` that conflicts with `mode`.
     fn try_offer(&mut self, range: &KeyRange, mode: LockMode) -> bool {
-        let (state, retained) = (&*self.state, get_retained_mode(mode));
+        let (view, retained) = (self.view, get_retained_mode(mode));
         // The first offer is the one that the requester needs next, so its contents are sent in any case.
-        let is_first = self.offers.is_empty() && state.locks.get_mode(&range.start).is_some();
-        if !is_first && !state.locks.exceeds_mode(range, retained) {
+        let is_first = self.offers.is_empty() && view.locks.held().get_mode(&range.start).is_some();
+        if !is_first && !view.locks.held().exceeds_mode(range, retained) {
             return true;
         }
-        let is_releasable = state.is_releasable(range, retained);
-        self.offers.extend(is_releasable.then(|| (range.clone(), mode)));
-        is_releasable
+        view.check_idle(range.clone(), mode).map(|lock| self.offers.push(lock)).is_ok()
     }
 
     /// A client that keeps writing in a large directory offers it once, since it would have to take it back each time.
     fn keeps_names(&mut self, directory: InodeNumber, range: &KeyRange) -> bool {
-        let [current, previous] = &mut self.state.offer_history.busy_ranges;
+        let [current, previous] = &mut self.history.busy_ranges;
         let is_required = !self.required.is_single_name() && self.required.overlaps(range);
-        !is_required
-            && self.state.lock_usage.is_recently_written(directory)
-            && self.state.locks.exceeds_mode(
+        !is_required & self.view.locks.recent_uses().is_recently_written(directory..=directory)
+            && self.view.locks.held().exceeds_mode(
                 &KeyRange::for_kind(directory, KeyKind::DirectoryEntry)
                     .intersect(range)
                     .unwrap_or(range.clone()),
@@ -114,11 +103,11 @@ impl OfferBuilder<'_> {
         let &Revocation { ref required, ref desired, retained, requester, prefetch, .. } = revocation;
         let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
         let (names, adjacent_mode) =
-            (names.intersect(desired).unwrap_or(names), self.state.locks.get_mode(&required.end));
+            (names.intersect(desired).unwrap_or(names), self.view.locks.held().get_mode(&required.end));
         if let Some(requester) = requester {
-            let cached = self.state.items.get(&Changes::new(), &required.start, self.state.process.tick());
+            let cached = self.view.items.get(&Changes::new(), &required.start, self.view.tick);
             let mut footprint = prefetch.select_footprint(!matches!(cached, Some(None)));
-            let (entry, usage) = (self.state.get_cached_entry(&required.start), &self.state.lock_usage);
+            let (entry, usage) = (self.view.get_cached_entry(&required.start), self.view.locks.recent_uses());
             let child = entry.map(|entry| InodeNumber(entry.inode));
             let subdirectory = child.filter(|_| entry.is_some_and(|entry| entry.is_directory()));
             // Names that are held one by one belong to a directory with several writers.
@@ -134,7 +123,9 @@ impl OfferBuilder<'_> {
                 };
             // Every walker would get all names of the directory, and the next `mkdir` would revoke them all.
             footprint.siblings.take_if(|_| {
-                subdirectory.is_some() && !footprint.is_recursive && usage.is_recently_written(directory)
+                subdirectory.is_some()
+                    && !footprint.is_recursive
+                    && usage.is_recently_written(directory..=directory)
             });
             let mode = if is_change { LockMode::Exclusive } else { LockMode::Shared };
             footprint.follow_name(self, directory, desired, entry, mode);
@@ -146,7 +137,7 @@ impl OfferBuilder<'_> {
             }
             if adjacent_mode.is_none()
                 && let Some(child) = child
-                && self.state.offer_history.record_single_name_revocation(directory, requester)
+                && self.history.record_single_name_revocation(directory, requester)
                     >= CONSECUTIVE_NAME_THRESHOLD
             {
                 self.add_single_name_offers(
@@ -159,7 +150,9 @@ impl OfferBuilder<'_> {
         // A reader that kept the rest of a directory would get a revocation for every name that changes in it.
         // Names that it holds one by one conflict with nobody, and stay.
         let is_offered = |range| {
-            self.offers.iter().any(|offer| offer.1 == LockMode::Exclusive && offer.0.contains_range(range))
+            self.offers
+                .iter()
+                .any(|offer| offer.mode() == LockMode::Exclusive && offer.range().contains_range(range))
         };
         if adjacent_mode == Some(LockMode::Shared)
             && (retained.is_none() || is_offered(required))
@@ -171,11 +164,11 @@ impl OfferBuilder<'_> {
 
     /// The requester looks up a name in `directory` next. If it waits for a commit in any case, it gets the newest ones.
     fn prepare_walk(&mut self, directory: InodeNumber, footprint: Footprint) {
-        self.state.commit_for_walker(directory);
-        if footprint.children.is_none() && self.state.items.has_uncommitted_changes(self.required) {
+        self.walked_directory = Some(directory);
+        if footprint.children.is_none() && self.view.items.has_uncommitted_changes(self.required) {
             let range = KeyRange::for_directory(directory);
-            let mut entries = self.state.list_cached_entries(directory, &range, MAX_SMALL_DIRECTORY_ENTRIES);
-            entries.retain(|(name, _)| !self.state.items.has_open_change(name));
+            let mut entries = self.view.list_cached_entries(directory, &range, MAX_SMALL_DIRECTORY_ENTRIES);
+            entries.retain(|(name, _)| !self.view.items.has_open_change(name));
             entries.sort_unstable_by_key(|(_, entry)| entry.inode);
             for (name, _) in entries.into_iter().rev().take(NEWEST_ENTRY_COUNT) {
                 self.add_entry_offers(&KeyRange::for_key(name), LockMode::Shared);
@@ -190,14 +183,15 @@ impl OfferBuilder<'_> {
 
     /// Those of `names` that this client holds one by one, and whose inodes are in `group` and so have one creator.
     fn add_single_name_offers(&mut self, names: &KeyRange, group: InodeGroup, mode: LockMode) {
-        let held = self.state.locks.iter_held(names).take(MAX_PREFETCHED_INODES).filter(|(name, held)| {
-            !held.is_compatible(mode)
-                && name.is_single_name()
-                && self
-                    .state
-                    .get_cached_entry(&name.start)
-                    .is_some_and(|entry| InodeNumber(entry.inode).group() == group)
-        });
+        let held =
+            self.view.locks.held().iter_held(names).take(MAX_PREFETCHED_INODES).filter(|(name, held)| {
+                !held.is_compatible(mode)
+                    && name.is_single_name()
+                    && self
+                        .view
+                        .get_cached_entry(&name.start)
+                        .is_some_and(|entry| InodeNumber(entry.inode).group() == group)
+            });
         for (name, _) in Vec::from_iter(held.take(MAX_OFFERED_NAMES)) {
             self.add_entry_offers(&name, mode);
         }
@@ -208,7 +202,7 @@ impl OfferBuilder<'_> {
         if let Some(mode) = footprint.siblings {
             self.try_offer(&KeyRange::for_directory(directory), mode);
             let entries =
-                self.state.list_cached_entries(directory, &revocation.required, MAX_PREFETCHED_INODES);
+                self.view.list_cached_entries(directory, &revocation.required, MAX_PREFETCHED_INODES);
             footprint.follow_entries(self, entries.into_iter().map(|(_, entry)| entry).collect(), mode);
         }
     }
@@ -217,7 +211,7 @@ impl OfferBuilder<'_> {
         let (desired, footprint) = (&revocation.desired, revocation.prefetch.select_footprint(true));
         let is_change = revocation.retained.is_none() || footprint.change == Likelihood::High;
         let mode = if is_change { LockMode::Exclusive } else { LockMode::Shared };
-        if !self.state.is_cached_directory(required_inode) {
+        if !self.view.is_cached_directory(required_inode) {
             self.try_offer(&KeyRange::for_inodes(required_inode, required_inode), mode);
         } else if revocation.requester.is_some() && !is_change {
             footprint.follow_directory(self, required_inode);
@@ -230,28 +224,29 @@ impl OfferBuilder<'_> {
         );
         let (first, last) =
             get_spanned_inodes(&bounds.intersect(desired).unwrap_or(desired.clone())).into_inner();
-        let (state, retained) = (&*self.state, get_retained_mode(mode));
+        let (view, retained) = (self.view, get_retained_mode(mode));
         let is_idle = |inode| match mode {
-            _ if footprint.siblings.is_some() && !state.is_cached_directory(inode) => true,
-            LockMode::Shared => !state.lock_usage.is_recently_written(inode),
-            _ => !state.lock_usage.is_recently_used(inode..=inode),
+            _ if footprint.siblings.is_some() && !view.is_cached_directory(inode) => true,
+            LockMode::Shared => !view.locks.recent_uses().is_recently_written(inode..=inode),
+            _ => !view.locks.recent_uses().is_recently_used(inode..=inode),
         };
-        let mut ranges = (first.0..=last.0)
+        let locks = (first.0..=last.0)
             .map(InodeNumber)
             .filter(|&inode| inode != required_inode && is_idle(inode))
             .filter_map(|inode| KeyRange::for_inodes(inode, inode).intersect(desired))
-            .filter(|range| state.locks.exceeds_mode(range, retained) && state.is_releasable(range, retained))
+            .filter(|range| view.locks.held().exceeds_mode(range, retained))
+            .filter_map(|range| view.check_idle(range, mode).ok())
             .collect();
-        join_ranges(&mut ranges);
-        self.offers.extend(ranges.into_iter().map(|range| (range, mode)));
+        self.offers.extend(IdleLock::join(locks));
     }
 }
 
-impl State {
+impl OfferHistory {
     /// Chooses what to release together with the required range of `revocation`.
-    pub(super) fn choose_offers(&mut self, revocation: &Revocation) -> Vec<Offer> {
+    pub(super) fn choose_offers(&mut self, view: LockView<'_>, revocation: &Revocation) -> Offers {
         let Revocation { required, requester, .. } = revocation;
-        let mut builder = OfferBuilder { state: self, required, offers: Vec::new() };
+        let mut builder =
+            OfferBuilder { view, history: self, required, offers: Vec::new(), walked_directory: None };
         match required.start.parse_fields() {
             Some(fields) if required.is_single_name() => builder.add_name_offers(fields.inode, revocation),
             Some(KeyFields { inode, kind: KeyKind::DirectoryEntry, .. }) if requester.is_some() => {
@@ -266,57 +261,10 @@ impl State {
             }
             _ => {}
         }
-        builder.offers
-    }
-
-    /// Starts the commit of the new names in `directory`, so that it overlaps the rest of another client's path walk.
-    pub fn commit_for_walker(&mut self, directory: InodeNumber) {
-        if self.items.has_open_values(&KeyRange::for_kind(directory, KeyKind::DirectoryEntry)) {
-            self.request_commit();
+        Offers {
+            transferred: builder.offers,
+            released: Vec::new(),
+            walked_directory: builder.walked_directory,
         }
-    }
-
-    /// The first `limit` cached entries of `directory` in the held parts of `range`.
-    pub fn list_cached_entries(
-        &self,
-        directory: InodeNumber,
-        range: &KeyRange,
-        limit: usize,
-    ) -> Vec<(Key, EntryValue)> {
-        let mut entries = Vec::new();
-        let Some(names) = KeyRange::for_kind(directory, KeyKind::DirectoryEntry).intersect(range) else {
-            return entries;
-        };
-        for (part, _) in self.locks.iter_held(&names).take(2 * limit + 1) {
-            let scan = |keys: &KeyRange| {
-                self.items.scan(&Changes::new(), keys, limit - entries.len(), self.process.tick())
-            };
-            let items =
-                scan(&part).or_else(|unknown| scan(&KeyRange::new(part.start, unknown))).unwrap_or_default();
-            entries.extend(
-                items
-                    .into_iter()
-                    .filter_map(|(key, value)| Some((key, EntryValue::decode(&value.bytes).ok()?))),
-            );
-        }
-        entries
-    }
-
-    /// Whether `required` is known to be the name or the attributes of a directory.
-    pub(super) fn is_path_walk(&self, required: &KeyRange) -> bool {
-        match required.start.parse_fields() {
-            Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => self.is_cached_directory(inode),
-            _ => self.get_cached_entry(&required.start).is_some_and(|entry| entry.is_directory()),
-        }
-    }
-
-    pub(super) fn get_cached_entry(&self, name: &Key) -> Option<EntryValue> {
-        EntryValue::decode(&self.items.get(&Changes::new(), name, self.process.tick())??.bytes).ok()
-    }
-
-    pub(super) fn is_cached_directory(&self, inode: InodeNumber) -> bool {
-        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.process.tick()).flatten();
-        let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
-        value.is_some_and(|value| value.mode >> 12 == u32::from(EntryValue::DIRECTORY_FILE_TYPE))
     }
 }

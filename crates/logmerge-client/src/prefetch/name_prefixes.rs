@@ -17,7 +17,7 @@ const MIN_PREFIX_BYTES: usize = 3;
 
 /// The entry keys of the last misses, oldest first.
 #[derive(Default)]
-pub(crate) struct MissedNames(VecDeque<Key>);
+pub(super) struct MissedNames(VecDeque<Key>);
 
 impl MissedNames {
     /// Returns the range of the longest prefix that `name` shares with `MATCHING_NAME_COUNT` recent names.

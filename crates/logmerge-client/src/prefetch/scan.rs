@@ -8,14 +8,13 @@ use logmerge_format::{InodeGroup, InodeNumber, KeyRange};
 use logmerge_rpc::messages::{Grant, LockMode, Revocation};
 use logmerge_runtime::HashSet;
 
-use super::policy::REGION_INODE_COUNT;
-use crate::keys::join_ranges;
-use crate::state::State;
+use super::usage::REGION_INODE_COUNT;
+use crate::locks::{IdleLock, LockView};
 
 const MAX_SCANNED_GROUPS: usize = 1 << 16;
 
 #[derive(Default)]
-pub(crate) struct ScanLocks {
+pub(super) struct ScanLocks {
     grant_count: u32,
     /// The groups that were desired whole.
     groups: HashSet<InodeGroup>,
@@ -29,47 +28,52 @@ impl ScanLocks {
             self.grant_count = 0;
         }
     }
-}
 
-impl State {
     /// Returns the desired range, if the request is part of a scan.
-    pub(super) fn choose_scan_range(&mut self, required: &KeyRange, mode: LockMode) -> Option<KeyRange> {
-        if mode != LockMode::Shared || self.scan_locks.grant_count < self.environment.settings.scan_grants {
+    pub(super) fn choose_scan_range(
+        &mut self,
+        view: LockView<'_>,
+        required: &KeyRange,
+        mode: LockMode,
+    ) -> Option<KeyRange> {
+        if mode != LockMode::Shared || self.grant_count < view.settings.scan_grants {
             return None;
         }
-        if self.scan_locks.groups.len() >= MAX_SCANNED_GROUPS {
-            self.scan_locks.groups.clear();
+        if self.groups.len() >= MAX_SCANNED_GROUPS {
+            self.groups.clear();
         }
-        self.scan_locks.groups.insert(required.start.group());
+        self.groups.insert(required.start.group());
         Some(KeyRange::for_group(required.start.group()))
     }
 
-    /// Ends the scan if `revocation` is for a writer, and releases the idle shared locks of its group, region by region.
-    pub(super) fn release_scanned_group(&mut self, Revocation { required, retained, .. }: &Revocation) {
+    /// Ends the scan if `revocation` is for a writer, and returns the idle shared locks of its group, region by region.
+    pub(super) fn choose_releases(
+        &mut self,
+        view: LockView<'_>,
+        Revocation { required, retained, .. }: &Revocation,
+    ) -> Vec<IdleLock> {
         if *retained == Some(LockMode::Shared) {
-            return;
+            return Vec::new();
         }
-        self.scan_locks.grant_count = 0;
+        self.grant_count = 0;
         let group = required.start.group();
-        if !self.scan_locks.groups.contains(&group) {
-            return;
+        if !self.groups.contains(&group) {
+            return Vec::new();
         }
         let mut shared_ranges = Vec::new();
         for first_index in (0..=u16::MAX).step_by(REGION_INODE_COUNT as usize) {
             let region =
                 KeyRange::for_aligned_inodes(InodeNumber::new(group, first_index), REGION_INODE_COUNT);
             // A range within one inode was requested for its own sake.
-            shared_ranges.extend(self.locks.iter_held(&region).filter_map(|(range, mode)| {
+            shared_ranges.extend(view.locks.held().iter_held(&region).filter_map(|(range, mode)| {
                 let (first, last) = range.get_locked_inodes()?;
                 (mode == LockMode::Shared && first < last).then_some(range)
             }));
         }
-        let (mut idle, busy): (Vec<_>, Vec<_>) =
-            shared_ranges.into_iter().partition(|range| self.is_releasable(range, None));
+        let (idle, busy) = view.partition_idle(shared_ranges);
         if busy.is_empty() {
-            self.scan_locks.groups.remove(&group);
+            self.groups.remove(&group);
         }
-        join_ranges(&mut idle);
-        self.release_voluntarily(idle);
+        IdleLock::join(idle)
     }
 }

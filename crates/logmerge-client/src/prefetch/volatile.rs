@@ -8,7 +8,7 @@ use logmerge_rpc::messages::{Grant, LockMode, Revocation};
 use logmerge_runtime::HashSet;
 
 use crate::keys::{get_spanned_inodes, join_ranges};
-use crate::state::State;
+use crate::locks::{IdleLock, LockView};
 
 /// A client is idle once this many periods have ended since its last grant or blocked operation.
 const IDLE_PERIODS: u32 = 4;
@@ -19,7 +19,7 @@ const MAX_RECORDED_GROUPS: usize = 1 << 14;
 const MAX_RELEASES_PER_PERIOD: usize = 1024;
 
 #[derive(Default)]
-pub(crate) struct VolatileLocks {
+pub(super) struct VolatileLocks {
     ranges: Vec<KeyRange>,
     groups: HashSet<InodeGroup>,
     idle_period_count: u32,
@@ -73,42 +73,41 @@ impl VolatileLocks {
         join_ranges(&mut ranges);
         ranges
     }
-}
 
-impl State {
     /// Call it at the end of each period.
-    pub(super) fn release_volatile_locks(&mut self) {
-        let period_count = &mut self.volatile_locks.idle_period_count;
-        *period_count = if self.operations.is_empty() { period_count.saturating_add(1) } else { 0 };
+    pub(super) fn choose_releases(&mut self, view: LockView<'_>) -> Vec<IdleLock> {
+        let period_count = &mut self.idle_period_count;
+        *period_count = if view.operations.is_empty() { period_count.saturating_add(1) } else { 0 };
         if *period_count < IDLE_PERIODS {
-            return;
+            return Vec::new();
         }
-        let candidates = self.volatile_locks.take_ranges();
+        let candidates = self.take_ranges();
         let (mut released, mut deferred) = (Vec::new(), Vec::new());
-        let held = candidates.iter().flat_map(|range| self.locks.iter_held(range));
-        // `release_single_names` has kept the absent names within a listed range.
+        let held = candidates.iter().flat_map(|range| view.locks.held().iter_held(range));
+        // `choose_single_names` has kept the absent names within a listed range.
         let is_absent_name =
-            |range: &KeyRange| range.is_single_name() && self.get_cached_entry(&range.start).is_none();
+            |range: &KeyRange| range.is_single_name() && view.get_cached_entry(&range.start).is_none();
         for (range, _) in held.filter(|(range, mode)| *mode == LockMode::Shared || is_absent_name(range)) {
-            let Some(range) = self.exclude_path_walk(range) else { continue };
-            if released.len() < MAX_RELEASES_PER_PERIOD
-                && !self.lock_usage.is_recently_used(get_spanned_inodes(&range))
-                && self.is_releasable(&range, None)
+            let Some(range) = self.exclude_path_walk(view, range) else { continue };
+            if released.len() >= MAX_RELEASES_PER_PERIOD
+                || view.locks.recent_uses().is_recently_used(get_spanned_inodes(&range))
             {
-                released.push(range);
-            } else {
                 deferred.push(range);
+                continue;
+            }
+            match view.check_idle(range, LockMode::Exclusive) {
+                Ok(lock) => released.push(lock),
+                Err(range) => deferred.push(range),
             }
         }
-        deferred.iter().for_each(|range| self.volatile_locks.record_range(range));
-        join_ranges(&mut released);
-        self.release_voluntarily(released);
+        deferred.iter().for_each(|range| self.record_range(range));
+        IdleLock::join(released)
     }
 
     /// Removes the name or attributes of a directory from a held range that has no other entry. Clients that resume together would
     /// otherwise all prefetch that directory, and then revoke its names from each other.
-    fn exclude_path_walk(&self, range: KeyRange) -> Option<KeyRange> {
-        let Some(fields) = range.start.parse_fields().filter(|_| self.is_path_walk(&range)) else {
+    fn exclude_path_walk(&self, view: LockView<'_>, range: KeyRange) -> Option<KeyRange> {
+        let Some(fields) = range.start.parse_fields().filter(|_| view.is_path_walk(&range)) else {
             return Some(range);
         };
         let time_range = KeyRange::for_kind(fields.inode, KeyKind::DirectoryTime);

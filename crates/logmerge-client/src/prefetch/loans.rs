@@ -9,9 +9,8 @@ use std::collections::VecDeque;
 use logmerge_format::{KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, Transfer, get_child_range};
 
-use super::offers::Offer;
 use crate::keys::{get_spanned_inodes, is_single_name, join_ranges};
-use crate::state::State;
+use crate::locks::{IdleLock, LockView};
 
 /// Ranges that one period records, of each direction.
 const MAX_PERIOD_RANGES: usize = 4096;
@@ -26,7 +25,7 @@ const DIRECTORY_LOAN_PERIODS: usize = 16;
 const RETRY_PERIODS: usize = 5;
 
 #[derive(Default)]
-pub(crate) struct Loans {
+pub(super) struct Loans {
     /// For this period and the previous one: the ranges that each grant transferred to this client.
     borrowed: [Vec<Vec<KeyRange>>; 2],
     /// The ranges to reclaim at the end of this period, and of each following one.
@@ -48,72 +47,72 @@ impl Loans {
             }
         }
     }
-}
 
-impl State {
     /// Call it before the locks are restricted.
-    pub(super) fn record_lent_ranges(&mut self, offers: &[Offer]) {
-        for (range, mode) in offers.iter().filter(|offer| self.locks.is_held(&offer.0, LockMode::Exclusive)) {
+    pub(super) fn record_lent_ranges<'a>(
+        &mut self,
+        view: LockView<'_>,
+        offers: impl Iterator<Item = (&'a KeyRange, LockMode)>,
+    ) {
+        for (range, mode) in offers.filter(|offer| view.locks.held().is_held(offer.0, LockMode::Exclusive)) {
             let period_count = match mode {
-                LockMode::Shared if self.is_path_walk(range) => DIRECTORY_LOAN_PERIODS,
+                LockMode::Shared if view.is_path_walk(range) => DIRECTORY_LOAN_PERIODS,
                 LockMode::Shared => SHARED_LOAN_PERIODS,
                 _ => WRITABLE_LOAN_PERIODS,
             };
-            self.loans.schedule_reclaim(range, period_count);
+            self.schedule_reclaim(range, period_count);
         }
     }
 
     /// Call it at the end of each period.
-    pub(super) fn release_borrowed_locks(&mut self) {
-        self.loans.borrowed.swap(0, 1);
+    pub(super) fn choose_returns(&mut self, view: LockView<'_>) -> Vec<IdleLock> {
+        self.borrowed.swap(0, 1);
         // Use is tracked by directory, so it says nothing about one of its names.
         let is_used = |range: &KeyRange| {
-            !is_single_name(range) && self.lock_usage.is_used_in_period(get_spanned_inodes(range))
+            !is_single_name(range) && view.locks.recent_uses().is_used_in_period(get_spanned_inodes(range))
         };
-        let grants = std::mem::take(&mut self.loans.borrowed[0]).into_iter();
+        let grants = std::mem::take(&mut self.borrowed[0]).into_iter();
         let (used, unused): (Vec<_>, Vec<_>) = grants.partition(|ranges| ranges.iter().any(is_used));
-        self.loans.borrowed[1].extend(used);
+        self.borrowed[1].extend(used);
         let mut ranges =
-            unused.into_iter().flatten().map(|range| self.include_directory_time(range)).collect();
+            unused.into_iter().flatten().map(|range| self.include_directory_time(view, range)).collect();
         join_ranges(&mut ranges);
         // Releasing part of a larger held range would split that range.
         ranges.retain(|range| {
-            self.locks.get_mode(&range.end).is_none() && self.locks.exceeds_mode(range, None)
+            view.locks.held().get_mode(&range.end).is_none() && view.locks.held().exceeds_mode(range, None)
         });
-        let (idle, busy): (Vec<_>, Vec<_>) =
-            ranges.into_iter().partition(|range| self.is_releasable(range, None));
-        self.loans.borrowed[1].extend(busy.into_iter().map(|range| vec![range]));
-        self.loans.borrowed[1].truncate(MAX_PERIOD_RANGES);
-        // The lender has kept the items of a shared loan.
-        let exclusive = idle.iter().filter(|range| self.locks.exceeds_mode(range, Some(LockMode::Shared)));
-        let transfers = self
-            .build_transfers(&Vec::from_iter(exclusive.map(|range| (range.clone(), LockMode::Exclusive))));
-        self.release_with_transfers(idle, transfers);
+        let (idle, busy) = view.partition_idle(ranges);
+        self.borrowed[1].extend(busy.into_iter().map(|range| vec![range]));
+        self.borrowed[1].truncate(MAX_PERIOD_RANGES);
+        idle
     }
 
     /// Call it at the end of each period.
-    pub(super) fn reclaim_lent_locks(&mut self) {
-        let mut ranges = self.loans.lent.pop_front().unwrap_or_default();
-        ranges.retain(|range| !self.locks.is_held(range, LockMode::Exclusive) && self.should_reclaim(range));
-        if !ranges.is_empty() {
-            self.reclaim_locks(&ranges);
-        }
+    pub(super) fn choose_reclaims(&mut self, view: LockView<'_>) -> Vec<KeyRange> {
+        let mut ranges = self.lent.pop_front().unwrap_or_default();
+        ranges.retain(|range| {
+            !view.locks.held().is_held(range, LockMode::Exclusive) && self.should_reclaim(view, range)
+        });
+        ranges
     }
 
     /// A name returns together with its inode. Otherwise their next reader would request them one after the other.
-    fn should_reclaim(&self, range: &KeyRange) -> bool {
-        let entry = self.get_cached_entry(&range.start).filter(|_| is_single_name(range));
-        self.locks.is_next_to_exclusive_range(range)
+    fn should_reclaim(&self, view: LockView<'_>, range: &KeyRange) -> bool {
+        let entry = view.get_cached_entry(&range.start).filter(|_| is_single_name(range));
+        view.locks.held().is_next_to_exclusive_range(range)
             || entry.is_some_and(|entry| {
-                self.locks.get_mode(&range.end) == Some(LockMode::Exclusive)
-                    || self.locks.is_next_to_exclusive_range(&get_child_range(&entry, LockMode::Shared))
+                view.locks.held().get_mode(&range.end) == Some(LockMode::Exclusive)
+                    || view
+                        .locks
+                        .held()
+                        .is_next_to_exclusive_range(&get_child_range(&entry, LockMode::Shared))
             })
     }
 
     /// Extends the attributes of a directory over its time, which a separate grant may have added.
-    fn include_directory_time(&self, mut range: KeyRange) -> KeyRange {
+    fn include_directory_time(&self, view: LockView<'_>, mut range: KeyRange) -> KeyRange {
         if let Some(KeyFields { inode, kind: kind @ KeyKind::DirectoryTime, .. }) = range.end.parse_fields()
-            && self.locks.get_mode(&range.end).is_some()
+            && view.locks.held().get_mode(&range.end).is_some()
         {
             range.end = KeyRange::for_kind(inode, kind).end;
         }

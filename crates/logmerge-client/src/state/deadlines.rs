@@ -1,94 +1,60 @@
 //! Extends the deadlines of revocations that wait for slow stores. A client that makes no progress gets no extension, so it
 //! is fenced unless the leader attributes that to a store outage.
 
-use std::time::Duration;
-
 use logmerge_rpc::messages::{ClientMessage, Revocation};
 
-use super::release::{PendingRevocation, needs_range};
-use crate::operations::runner::OperationId;
-use crate::state::State;
-
-#[derive(Default)]
-pub(crate) struct RevocationDelays {
-    /// An invalidation has caused a writeback since the last lease renewal.
-    is_writing_back: bool,
-    /// A slow load has delayed a revocation since the last lease renewal.
-    has_slow_load: bool,
-    /// When a load last failed because no replica was available.
-    load_failure_time: Option<Duration>,
-    slow_load_time: Option<Duration>,
-}
-
-impl RevocationDelays {
-    pub fn record_writeback(&mut self) {
-        self.is_writing_back = true;
-    }
-}
+use super::State;
+use crate::contexts::OperationId;
+use crate::locks::{PendingRevocation, PeriodDelays};
 
 impl State {
-    pub fn record_load_failure(&mut self) {
-        self.revocation_delays.load_failure_time = Some(self.get_monotonic_time());
-    }
-
-    pub fn has_slow_load_within(&self, window: Duration) -> bool {
-        self.revocation_delays.slow_load_time.is_some_and(|time| self.get_monotonic_time() < time + window)
-    }
-
     pub fn has_recent_load_failure(&self) -> bool {
         let window = self.environment.settings.compute_lock_timeouts().load_failure_window;
-        self.revocation_delays.load_failure_time.is_some_and(|time| self.get_monotonic_time() < time + window)
+        self.revocation_delays.has_load_failure_within(window, self.get_monotonic_time())
     }
 
     /// Called periodically by an operation that waits for its loads, and so never by a suspended one.
     pub fn record_slow_load(&mut self, operation_id: Option<OperationId>) {
         let (now, timeouts) = (self.get_monotonic_time(), self.environment.settings.compute_lock_timeouts());
-        self.revocation_delays.slow_load_time = Some(now);
-        if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(&id)) {
+        self.revocation_delays.record_slow_load(now);
+        if let Some(context) = operation_id.and_then(|id| self.operations.get_mut(id)) {
             context.activity_time = now;
         }
         if self.has_recent_load_failure() {
             // Otherwise each retry of a client that is cut off from the stores would delay others until its failure.
-            self.unpin_operation(operation_id);
+            self.operations.unpin_operation(operation_id);
             return self.answer_revocations();
         }
-        if self.revocation_delays.has_slow_load {
-            return;
-        }
-        let context = operation_id.and_then(|id| self.operations.get(&id));
+
+        let context = operation_id.and_then(|id| self.operations.get(id));
         // An invalidation waits for the kernel's requests, which may be queued behind those of any other inode.
-        self.revocation_delays.has_slow_load = self.revocations.first().is_some_and(|oldest| {
+        let delays_revocation = self.locks.revocations().first().is_some_and(|oldest| {
             let Revocation { ref required, retained, .. } = oldest.revocation;
             now > oldest.received_time + timeouts.extension_delay
-                && (self.is_invalidating(required)
-                    || context.is_some_and(|context| needs_range(context, required, retained)))
+                && (self.get_lock_view().is_invalidating(required)
+                    || context.is_some_and(|context| context.needs_range(required, retained)))
         });
-    }
-
-    /// Ends the pins of futures that a program keeps without polling them. Such an operation obtains its locks again when it resumes.
-    fn unpin_suspended_operations(&mut self) {
-        let (now, timeouts) = (self.get_monotonic_time(), self.environment.settings.compute_lock_timeouts());
-        let mut has_unpinned = false;
-        for context in self.operations.values_mut() {
-            has_unpinned |=
-                now > context.activity_time + timeouts.stall_timeout && context.pinned_tick.take().is_some();
-        }
-        if has_unpinned {
-            self.answer_revocations();
+        if delays_revocation {
+            self.revocation_delays.record_delaying_load();
         }
     }
 
     /// Called before each lease renewal. A load, a commit or the writeback of a mapping can outlast a revocation's deadline.
     pub fn extend_revocations(&mut self, has_write_progress: bool) {
-        self.unpin_suspended_operations();
         let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
+        let stall_timeout = self.environment.settings.compute_lock_timeouts().stall_timeout;
+        if self.operations.unpin_suspended_operations(now, stall_timeout) {
+            self.answer_revocations();
+        }
         let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
         let can_commit = has_write_progress || commit_start_time.is_none_or(|time| now < time + lease);
-        let revocation_time = (self.revocations.first())
-            .filter(|oldest| self.needs_commit(&oldest.revocation.required, oldest.revocation.retained))
+        let revocation_time = (self.locks.revocations().first())
+            .filter(|oldest| {
+                self.get_lock_view().needs_commit(&oldest.revocation.required, oldest.revocation.retained)
+            })
             .map(|oldest| oldest.received_time);
         // For the leader, an early release answers its revocation only when a record applies, and the first may be refused.
-        let release_time = self.early_releases.get_oldest_time();
+        let release_time = self.locks.early_releases().get_oldest_time();
         let credit_time = commit_start_time.filter(|_| self.credit.is_revoked);
         let awaits_slow_commit = [revocation_time, release_time, credit_time]
             .into_iter()
@@ -98,9 +64,8 @@ impl State {
         let awaits_other_client = !self.has_recent_load_failure()
             && (self.get_unanswered_change_time())
                 .is_some_and(|time| (time + lease * 2 / 3..time + lease * 3).contains(&now));
-        let has_slow_load = std::mem::take(&mut self.revocation_delays.has_slow_load);
-        if ((std::mem::take(&mut self.revocation_delays.is_writing_back) || awaits_other_client)
-            && can_commit)
+        let PeriodDelays { is_writing_back, has_slow_load } = self.revocation_delays.finish_period();
+        if ((is_writing_back || awaits_other_client) && can_commit)
             || (awaits_slow_commit && has_write_progress)
             || has_slow_load
         {
@@ -109,7 +74,8 @@ impl State {
     }
 
     pub fn log_overdue_revocation(&self) {
-        if let Some(PendingRevocation { revocation, received_time, phase, .. }) = self.revocations.first()
+        if let Some(PendingRevocation { revocation, received_time, phase, .. }) =
+            self.locks.revocations().first()
             && self.get_monotonic_time()
                 > *received_time
                     + self.environment.settings.compute_lock_timeouts().overdue_revocation_timeout

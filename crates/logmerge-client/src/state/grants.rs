@@ -6,10 +6,10 @@ use logmerge_format::{Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{Grant, LockMode, ServerLockMessage, ShardId};
 use tokio::sync::oneshot;
 
+use super::State;
+use crate::contexts::{OperationId, RequestHistory, UnlockedTime};
 use crate::items::ViewSlot;
-use crate::operations::runner::{OperationId, UnlockedTime};
-use crate::shards::{GrantedPart, RequestHistory, ShardRequest};
-use crate::state::State;
+use crate::shards::{GrantedPart, ShardRequest};
 
 impl State {
     pub fn apply_lock_message(&mut self, shard_id: ShardId, message: ServerLockMessage) {
@@ -45,15 +45,18 @@ impl State {
         mut locks: Vec<(KeyRange, LockMode)>,
     ) -> Option<oneshot::Receiver<()>> {
         locks.sort_by(|first, second| first.0.cmp(&second.0));
-        tracing::trace!(missing = ?Vec::from_iter(locks.iter().filter(|lock| !self.locks.is_held(&lock.0, lock.1))), "requesting locks");
-        let locks = locks.into_iter().map(|(required, mode)| self.build_lock_spec(required, mode)).collect();
+        tracing::trace!(missing = ?Vec::from_iter(locks.iter().filter(|lock| !self.locks.held().is_held(&lock.0, lock.1))), "requesting locks");
+        let (predictor, view) = self.split_predictor();
+        let locks = locks
+            .into_iter()
+            .map(|(required, mode)| predictor.build_lock_spec(view, required, mode))
+            .collect();
         self.send_lock_requests(operation_id, history, locks)
     }
 
     pub(super) fn add_granted_lock(&mut self, range: &KeyRange, mode: LockMode) {
-        if !self.locks.is_held(range, mode) {
-            self.locks.add_lock(range, mode);
-            self.lock_usage.record_grant(range, mode);
+        if self.locks.add_lock(range, mode) {
+            self.predictor.record_new_lock(range, mode);
         }
     }
 
@@ -66,19 +69,17 @@ impl State {
         );
         self.process.observe_sequence(grant.max_sequence);
         self.observe_time(grant.time);
-        self.scan_locks.record_grant(&grant);
-        self.volatile_locks.record_grant(&grant);
-        self.lock_usage.record_grant_contents(&grant);
+        self.predictor.record_grant(&grant);
         let tick = self.advance_tick();
         let view = Arc::new(grant.view);
         self.shards.observe_raft_index(view.applied_index);
         let mut slot = None;
         for (range, mode) in &grant.locks {
             // Replacing the view of a range that is already readable would discard the loads in progress.
-            let needs_view = mode.includes(LockMode::Shared) && !self.locks.is_held(range, LockMode::Shared);
+            let needs_view =
+                mode.includes(LockMode::Shared) && !self.locks.held().is_held(range, LockMode::Shared);
             if needs_view && !self.shards.has_own_commits(&view, range) {
                 // The first read requests a newer view.
-
                 self.items.views.remove_range(range);
             } else if needs_view {
                 let slot = slot.get_or_insert_with(|| {
@@ -89,12 +90,10 @@ impl State {
             }
             self.add_granted_lock(range, *mode);
         }
-        if grant.is_loan {
-            self.loans.record_borrowed_ranges(&grant.transfers);
-        }
+
         let range_count = grant.locks.len() + grant.transfers.len();
         grant.transfers.into_iter().for_each(|transfer| self.apply_transfer(transfer));
-        self.open_elsewhere.extend(grant.open_elsewhere);
+        self.locks.add_open_elsewhere(grant.open_elsewhere);
         if grant.is_loan && grant.request_id == 0 {
             // The name may have arrived first, from another shard, and its operation has then requested the inode.
             self.resume_satisfied_operations(|_, _| true);
@@ -102,7 +101,7 @@ impl State {
 
         let grant_time = self.get_monotonic_time();
         if let Some(part) = part
-            && let Some(context) = self.operations.get_mut(&part.operation_id)
+            && let Some(context) = self.operations.get_mut(part.operation_id)
         {
             if part.completion.is_some() {
                 context.grant_count += 1;

@@ -6,10 +6,12 @@
 use logmerge_format::{AppendReceipt, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ItemRange, LockMode, MAX_PREFETCHED_INODES, MAX_TRANSFER_BYTES, Transfer};
 
-use super::offers::Offer;
+use super::State;
+use crate::items::validate_value;
 use crate::keys::{join_ranges, parse_item_key};
-use crate::operations::loader::validate_value;
-use crate::state::State;
+
+/// Items of a commit record that one transferred range may contain.
+const MAX_RECORD_ITEMS: usize = 512;
 
 /// Ends `contents` before the receipts of a shared log, which its many readers do not need.
 fn omit_receipts(mut contents: ItemRange) -> ItemRange {
@@ -25,10 +27,10 @@ fn omit_receipts(mut contents: ItemRange) -> ItemRange {
 
 impl State {
     /// Returns the held parts of `offers` with their items. The readable ones have no changes but those of pending records.
-    pub(super) fn build_transfers(&mut self, offers: &[Offer]) -> Vec<Transfer> {
+    pub(super) fn build_transfers(&mut self, offers: &[(KeyRange, LockMode)]) -> Vec<Transfer> {
         let mut transfers = Vec::new();
         for &(ref range, mode) in offers {
-            let parts = self.locks.iter_held(range).take(MAX_PREFETCHED_INODES);
+            let parts = self.locks.held().iter_held(range).take(MAX_PREFETCHED_INODES);
             let mut parts =
                 parts.filter(|(_, held)| held.includes(LockMode::Shared)).map(|(part, _)| part).collect();
             join_ranges(&mut parts);
@@ -50,6 +52,21 @@ impl State {
             }
         }
         transfers
+    }
+
+    /// Caches the pending records' items in a prefix of `keys`, and returns that prefix. Only transfers see them,
+    /// since operations read the frozen transactions first.
+    fn cache_record_items(&mut self, mut keys: KeyRange) -> KeyRange {
+        for pending in self.commits.iter_records() {
+            let items = &pending.items[pending.items.partition_point(|item| item.key < keys.start)..];
+            if let Some(excess) = items.get(MAX_RECORD_ITEMS).filter(|item| item.key < keys.end) {
+                keys.end = excess.key.clone();
+            }
+            for item in items.iter().take_while(|item| item.key < keys.end) {
+                self.items.insert_committed_item(item, self.process.tick());
+            }
+        }
+        keys
     }
 
     pub(super) fn apply_transfer(&mut self, Transfer { range, mode, contents }: Transfer) {

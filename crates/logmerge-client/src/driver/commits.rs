@@ -12,145 +12,31 @@
 //! record then repeats both transactions, since an early release of either takes effect when any later record applies.
 //! A commit of any size may run during step 5 of the previous one.
 
-mod committed_items;
-
 use std::sync::Arc;
 
 use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
 use logmerge_format::{
-    BlockError, BlockWriter, CommitSummary, DataBlock, Item, Key, KeyRange, NodeRef, SegmentId, Sequence,
-    TreeId,
+    BlockError, BlockWriter, CommitSummary, DataBlock, Item, Key, NodeRef, SegmentId, Sequence, TreeId,
 };
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, SegmentWrite};
 use logmerge_store::{SegmentAllocator, SegmentWriter};
 use tokio::sync::oneshot;
 
-use crate::TransactionHandle;
 use crate::client::Shared;
+use crate::commit::PendingRecord;
 use crate::items::{Change, FrozenTransaction, Items, OpenTransaction};
-use crate::session::stream::PendingRequest;
-use crate::state::State;
 
-/// More segment ids are requested when fewer than this remain.
-const PREFETCH_SEGMENT_COUNT: usize = 2;
 /// More than a client can use without a stream to the leader.
 const MAX_UNSEALED_SEGMENTS: usize = 256;
 /// The limit on both transactions of a pipelined commit. A refusal writes their data blocks again.
 const MAX_PIPELINED_BYTES: u64 = 1 << 20;
 
-/// A commit record that has been sent, until it and the previous one have an outcome.
-pub(crate) struct PendingRecord {
-    pub message: ClientMessage,
-    pub transaction_number: u64,
-    /// Of its first transaction.
-    first_sequence: Sequence,
-    /// Of its last transaction, and of its items.
-    pub sequence: Sequence,
-    /// In key order.
-    pub items: Arc<[Item]>,
-    outcome: Option<CommitOutcome>,
-    outcome_sender: oneshot::Sender<CommitOutcome>,
-}
-
-impl State {
-    pub fn request_commit(&mut self) {
-        let open = &mut self.items.open;
-        if open.first_write_time.is_some() && !std::mem::replace(&mut open.is_commit_requested, true) {
-            self.signals.commit_needed.notify_one();
-        }
-    }
-
-    /// Returns a handle that is committed once every completed operation is.
-    pub fn start_commit(&mut self) -> TransactionHandle {
-        self.process.replay_gate.get_last_transaction().unwrap_or_else(|| self.start_own_commit())
-    }
-
-    /// Like `start_commit`, for the operations of the current client id.
-    pub fn start_own_commit(&mut self) -> TransactionHandle {
-        self.request_commit();
-        match self.items.frozen.back() {
-            _ if self.items.open.first_write_time.is_some() => self.items.open.handle.clone(),
-            Some(frozen) => frozen.contents.handle.clone(),
-            None => {
-                let handle = TransactionHandle::default();
-                handle.set_outcome(Some(self.process.last_commit_sequence()));
-                handle
-            }
-        }
-    }
-
-    /// Whether `range` protects an uncommitted change that is in no pending record.
-    pub fn has_unsent_changes(&self, range: &KeyRange) -> bool {
-        let is_sent = |sequence| {
-            self.pending_records
-                .iter()
-                .any(|pending| (pending.first_sequence..=pending.sequence).contains(&sequence))
-        };
-        self.items.has_open_changes(range) || !self.items.iter_frozen_sequences(range).all(is_sent)
-    }
-
-    /// Outcomes take effect in the order of their records.
-    pub fn apply_commit_outcome(&mut self, transaction_number: u64, outcome: CommitOutcome) {
-        if let Some(pending) =
-            self.pending_records.iter_mut().find(|pending| pending.transaction_number == transaction_number)
-        {
-            pending.outcome = Some(outcome);
-        }
-        while let Some(&PendingRecord { transaction_number, outcome: Some(outcome), .. }) =
-            self.pending_records.first()
-        {
-            if matches!(outcome, CommitOutcome::Applied { .. }) {
-                self.confirm_applied_records(transaction_number);
-            }
-            self.pending_records.remove(0).outcome_sender.send(outcome).ok();
-        }
-    }
-
-    /// Reports the transactions of the pending records up to `last_transaction_number` as committed.
-    pub fn confirm_applied_records(&mut self, last_transaction_number: u64) {
-        for pending in self
-            .pending_records
-            .iter()
-            .take_while(|pending| pending.transaction_number <= last_transaction_number)
-        {
-            self.metrics.commits.inc();
-            self.metrics.committed_items.inc_by(pending.items.len() as u64);
-            self.process.record_commit(pending.sequence);
-            for frozen in self.items.frozen.iter().take_while(|frozen| frozen.sequence <= pending.sequence) {
-                frozen.contents.handle.set_outcome(Some(pending.sequence));
-            }
-        }
-    }
-
-    fn prefetch_segments(&mut self) {
-        if self.free_segments.len() < PREFETCH_SEGMENT_COUNT {
-            self.send_unique_request(PendingRequest::Segments, |request_id| {
-                ClientMessage::AllocateSegments { request_id }
-            });
-        }
-    }
-
-    /// Starts a new open transaction. Returns the previous one, unless its changes cancelled each other.
-    fn freeze_transaction(&mut self) -> Option<Arc<FrozenTransaction>> {
-        let contents = std::mem::take(&mut self.items.open);
-        self.signals.state_changed.notify_waiters();
-        if contents.change_count == 0 {
-            assert!(contents.released_blocks.is_empty(), "blocks released without a change");
-            contents.handle.set_outcome(Some(self.process.last_commit_sequence()));
-            self.answer_revocations();
-            return None;
-        }
-        let sequence = self.process.issue_sequence();
-        Some(self.items.freeze_changes(contents, sequence, self.process.hybrid_clock.get_latest_time()))
-    }
-}
-
 #[async_trait]
 impl SegmentAllocator for Shared {
     async fn allocate_segment(&self) -> Result<SegmentId, BlockError> {
         let allocated = self.wait_until(|state| {
-            let segment_id = state.free_segments.pop_front();
+            let segment_id = state.commits.take_segment();
             state.prefetch_segments();
             segment_id
         });
@@ -367,7 +253,7 @@ impl Committer {
 
     fn can_extend_tree(&self) -> bool {
         self.tree.is_some_and(|tree| {
-            Some(tree.id) > self.shared.state.lock().last_finalized_tree
+            !self.shared.state.lock().commits.is_tree_finalized(tree.id)
                 && tree.written_bytes < self.shared.settings().log_tree_limit.as_u64()
         })
     }
@@ -510,20 +396,10 @@ impl Committer {
             released_blocks: released_blocks.copied().collect(),
             sealed_segments: self.unsealed_segments.clone(),
         }));
-        let (outcome_sender, outcome) = oneshot::channel();
-        let mut state = shared.state.lock();
-        state.queue_message(&message, false);
-        state.notify_directory_shards(&items);
-        state.pending_records.push(PendingRecord {
-            message,
-            transaction_number,
-            first_sequence: commit.transactions[0].sequence,
-            sequence,
-            items: items.clone(),
-            outcome: None,
-            outcome_sender,
-        });
-        state.answer_revocations();
+        let first_sequence = commit.transactions[0].sequence;
+        let record =
+            PendingRecord { message, transaction_number, first_sequence, sequence, items: items.clone() };
+        let outcome = shared.state.lock().send_record(record);
         Ok(SentRecord { items, root, log_bytes, sealed_segments: self.unsealed_segments.clone(), outcome })
     }
 }
@@ -534,13 +410,5 @@ async fn finish_commit(shared: &Arc<Shared>, commit: &Commit, items: &Arc<[Item]
         shared.data.insert(block.reference.id, contents.clone());
     }
     shared.cache_committed_items(items).await;
-    let mut state = shared.state.lock();
-    state.items.finish_commit(transactions.len(), &data.extents);
-    state.last_commit_tick = state.advance_tick();
-    state.finish_early_releases(commit.get_last_transaction().sequence);
-    state.answer_revocations();
-    for transaction in transactions {
-        state.expire_deleted_names(&transaction.changes);
-        state.return_credit(transaction.contents.credit);
-    }
+    shared.state.lock().finish_commit(transactions, &data.extents);
 }

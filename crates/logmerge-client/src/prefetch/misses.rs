@@ -156,7 +156,7 @@ fn select_events(events: impl IntoIterator<Item = (Event, bool)>) -> SmallVec<[E
     events.into_iter().filter_map(|(event, has_happened)| has_happened.then_some(event)).collect()
 }
 
-pub(crate) struct MissHistory {
+pub(super) struct MissHistory {
     /// A bit for each watched inode, so that other operations lock no mutex.
     filter: Box<[AtomicU64]>,
     history: Mutex<History>,

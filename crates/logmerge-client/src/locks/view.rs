@@ -1,0 +1,178 @@
+//! The components on which the use and the release of a lock depend, borrowed together.
+
+use logmerge_format::{EntryValue, FixedValue, InodeNumber, InodeValue, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_rpc::messages::LockMode;
+use logmerge_runtime::Settings;
+
+use super::revocations::PendingRevocation;
+use super::table::Locks;
+use crate::commit::Commits;
+use crate::contexts::BlockedOperations;
+use crate::inodes::{FreeInodes, OpenInodes, RunningInvalidations};
+use crate::items::{Changes, Items};
+use crate::keys::{get_retained_mode, is_permitted, join_ranges};
+
+/// A held range that can be given to a requester in `mode` at once. Only [`LockView::check_idle`] creates one, so no predictor
+/// can release a lock that is in use.
+#[derive(Debug)]
+pub(crate) struct IdleLock {
+    range: KeyRange,
+    mode: LockMode,
+}
+
+impl IdleLock {
+    pub fn range(&self) -> &KeyRange {
+        &self.range
+    }
+
+    pub fn mode(&self) -> LockMode {
+        self.mode
+    }
+
+    pub fn into_parts(self) -> (KeyRange, LockMode) {
+        (self.range, self.mode)
+    }
+
+    /// Sorts `locks`, which have one mode, and joins those that overlap or are adjacent.
+    pub fn join(locks: Vec<Self>) -> Vec<Self> {
+        let Some(&Self { mode, .. }) = locks.first() else { return locks };
+        assert!(locks.iter().all(|lock| lock.mode == mode), "joined locks differ in mode (locks={locks:?})");
+        let mut ranges = locks.into_iter().map(|lock| lock.range).collect();
+        join_ranges(&mut ranges);
+        ranges.into_iter().map(|range| Self { range, mode }).collect()
+    }
+}
+
+/// The methods that read items need exclusive access to the state.
+#[derive(Clone, Copy)]
+pub(crate) struct LockView<'a> {
+    pub settings: &'a Settings,
+    pub tick: u64,
+    pub locks: &'a Locks,
+    pub items: &'a Items,
+    pub commits: &'a Commits,
+    pub operations: &'a BlockedOperations,
+    pub open_inodes: &'a OpenInodes,
+    pub free_inodes: &'a FreeInodes,
+    /// `None` while revocations do not wait for them.
+    pub invalidations: Option<&'a RunningInvalidations>,
+}
+
+impl<'a> LockView<'a> {
+    /// Every revocation of an inode waits for its invalidation, whichever of them started it.
+    pub fn is_invalidating(&self, range: &KeyRange) -> bool {
+        self.invalidations.is_some_and(|invalidations| invalidations.overlaps(range))
+    }
+
+    /// The oldest pending revocation that forbids new use of `range` in `mode`.
+    pub fn find_blocking_revocation(
+        &self,
+        range: &KeyRange,
+        mode: LockMode,
+    ) -> Option<&'a PendingRevocation> {
+        self.locks.revocations().iter().find(|PendingRevocation { revocation, .. }| {
+            !is_permitted(mode, revocation.retained)
+                && revocation.required.overlaps(range)
+                && !self.is_invalidating(&revocation.required)
+        })
+    }
+
+    pub fn is_lock_usable(&self, range: &KeyRange, mode: LockMode) -> bool {
+        self.locks.held().is_held(range, mode)
+            && self.find_blocking_revocation(range, mode).is_none()
+            && self.locks.early_releases().find_blocking_time(range, mode).is_none()
+    }
+
+    pub fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        self.releases_changes(range, retained) && !self.can_release_early(range)
+    }
+
+    /// Whether restricting `range` to `retained` gives up the lock of an uncommitted change.
+    pub fn releases_changes(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        let remains_writable =
+            retained == Some(LockMode::ConcurrentWrite) && range.start.kind() == Some(KeyKind::DirectoryTime);
+        !remains_writable && self.items.has_uncommitted_changes(range)
+    }
+
+    /// Whether all uncommitted changes of `range` are in records that have been sent, and are known to be the newest.
+    fn can_release_early(&self, range: &KeyRange) -> bool {
+        !self.commits.has_unsent_changes(self.items, range)
+            && self.locks.early_releases().find_blocking_time(range, LockMode::Shared).is_none()
+    }
+
+    /// Whether `range` can be restricted to `retained` at once, and contains no unallocated inode.
+    fn is_releasable(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+        self.open_inodes.iter_locked(range).next().is_none()
+            && !self.is_invalidating(range)
+            && !self.needs_commit(range, retained)
+            && !self.operations.is_pinned_or_requested_again(range, retained)
+            && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
+    }
+
+    /// Returns `range` as an error unless another client can get it in `mode` at once.
+    pub fn check_idle(&self, range: KeyRange, mode: LockMode) -> Result<IdleLock, KeyRange> {
+        if self.is_releasable(&range, get_retained_mode(mode)) {
+            Ok(IdleLock { range, mode })
+        } else {
+            Err(range)
+        }
+    }
+
+    /// Returns the ranges that can be released at once, and the others.
+    pub fn partition_idle(
+        &self,
+        ranges: impl IntoIterator<Item = KeyRange>,
+    ) -> (Vec<IdleLock>, Vec<KeyRange>) {
+        let (mut idle, mut busy) = (Vec::new(), Vec::new());
+        for range in ranges {
+            match self.check_idle(range, LockMode::Exclusive) {
+                Ok(lock) => idle.push(lock),
+                Err(range) => busy.push(range),
+            }
+        }
+        (idle, busy)
+    }
+
+    /// The first `limit` cached entries of `directory` in the held parts of `range`.
+    pub fn list_cached_entries(
+        &self,
+        directory: InodeNumber,
+        range: &KeyRange,
+        limit: usize,
+    ) -> Vec<(Key, EntryValue)> {
+        let mut entries = Vec::new();
+        let Some(names) = KeyRange::for_kind(directory, KeyKind::DirectoryEntry).intersect(range) else {
+            return entries;
+        };
+        for (part, _) in self.locks.held().iter_held(&names).take(2 * limit + 1) {
+            let scan =
+                |keys: &KeyRange| self.items.scan(&Changes::new(), keys, limit - entries.len(), self.tick);
+            let items =
+                scan(&part).or_else(|unknown| scan(&KeyRange::new(part.start, unknown))).unwrap_or_default();
+            entries.extend(
+                items
+                    .into_iter()
+                    .filter_map(|(key, value)| Some((key, EntryValue::decode(&value.bytes).ok()?))),
+            );
+        }
+        entries
+    }
+
+    /// Whether `required` is known to be the name or the attributes of a directory.
+    pub fn is_path_walk(&self, required: &KeyRange) -> bool {
+        match required.start.parse_fields() {
+            Some(KeyFields { inode, kind: KeyKind::Inode, .. }) => self.is_cached_directory(inode),
+            _ => self.get_cached_entry(&required.start).is_some_and(|entry| entry.is_directory()),
+        }
+    }
+
+    pub fn get_cached_entry(&self, name: &Key) -> Option<EntryValue> {
+        EntryValue::decode(&self.items.get(&Changes::new(), name, self.tick)??.bytes).ok()
+    }
+
+    pub fn is_cached_directory(&self, inode: InodeNumber) -> bool {
+        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).flatten();
+        let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
+        value.is_some_and(|value| value.mode >> 12 == u32::from(EntryValue::DIRECTORY_FILE_TYPE))
+    }
+}

@@ -1,0 +1,124 @@
+//! From the request for a commit to its outcome. The task in `driver/commits.rs` does the I/O.
+
+use std::sync::Arc;
+
+use logmerge_format::{DataBlock, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_rpc::messages::{ClientMessage, CommitOutcome};
+use tokio::sync::oneshot;
+
+use super::State;
+use crate::commit::PendingRecord;
+use crate::items::{FrozenTransaction, TransactionHandle};
+use crate::session::stream::PendingRequest;
+
+impl State {
+    pub fn request_commit(&mut self) {
+        let open = &mut self.items.open;
+        if open.first_write_time.is_some() && !std::mem::replace(&mut open.is_commit_requested, true) {
+            self.signals.commit_needed.notify_one();
+        }
+    }
+
+    /// Returns a handle that is committed once every completed operation is.
+    pub fn start_commit(&mut self) -> TransactionHandle {
+        self.process.replay_gate.get_last_transaction().unwrap_or_else(|| self.start_own_commit())
+    }
+
+    /// Like `start_commit`, for the operations of the current client id.
+    pub fn start_own_commit(&mut self) -> TransactionHandle {
+        self.request_commit();
+        match self.items.frozen.back() {
+            _ if self.items.open.first_write_time.is_some() => self.items.open.handle.clone(),
+            Some(frozen) => frozen.contents.handle.clone(),
+            None => {
+                let handle = TransactionHandle::default();
+                handle.set_outcome(Some(self.process.last_commit_sequence()));
+                handle
+            }
+        }
+    }
+
+    /// Reports the transactions of the pending records up to `last_transaction_number` as committed.
+    pub fn confirm_applied_records(&mut self, last_transaction_number: u64) {
+        for pending in self
+            .commits
+            .iter_records()
+            .take_while(|pending| pending.transaction_number <= last_transaction_number)
+        {
+            self.metrics.commits.inc();
+            self.metrics.committed_items.inc_by(pending.items.len() as u64);
+            self.process.record_commit(pending.sequence);
+            for frozen in self.items.frozen.iter().take_while(|frozen| frozen.sequence <= pending.sequence) {
+                frozen.contents.handle.set_outcome(Some(pending.sequence));
+            }
+        }
+    }
+
+    pub fn prefetch_segments(&mut self) {
+        if self.commits.needs_segments() {
+            self.send_unique_request(PendingRequest::Segments, |request_id| {
+                ClientMessage::AllocateSegments { request_id }
+            });
+        }
+    }
+
+    /// Starts a new open transaction. Returns the previous one, unless its changes cancelled each other.
+    pub fn freeze_transaction(&mut self) -> Option<Arc<FrozenTransaction>> {
+        let contents = std::mem::take(&mut self.items.open);
+        self.signals.state_changed.notify_waiters();
+        if contents.change_count == 0 {
+            assert!(contents.released_blocks.is_empty(), "blocks released without a change");
+            contents.handle.set_outcome(Some(self.process.last_commit_sequence()));
+            self.answer_revocations();
+            return None;
+        }
+        let sequence = self.process.issue_sequence();
+        Some(self.items.freeze_changes(contents, sequence, self.process.hybrid_clock.get_latest_time()))
+    }
+
+    /// Sends a record whose blocks are durable. The receiver gets its outcome.
+    pub fn send_record(&mut self, record: PendingRecord) -> oneshot::Receiver<CommitOutcome> {
+        self.queue_message(&record.message, false);
+        self.notify_directory_shards(&record.items);
+        let outcome = self.commits.add_record(record);
+        self.answer_revocations();
+        outcome
+    }
+
+    /// Outcomes take effect in the order of their records.
+    pub fn apply_commit_outcome(&mut self, transaction_number: u64, outcome: CommitOutcome, raft_index: u64) {
+        if let Some(record) = self.commits.set_outcome(transaction_number, outcome) {
+            self.shards.record_commit(raft_index, &record.items);
+        }
+        while let Some((transaction_number, outcome)) = self.commits.get_first_outcome() {
+            if matches!(outcome, CommitOutcome::Applied { .. }) {
+                self.confirm_applied_records(transaction_number);
+            }
+            self.commits.finish_first_record();
+        }
+    }
+
+    /// Call it when the items of `transactions`, which wrote the data blocks `extents`, have been cached.
+    pub fn finish_commit(&mut self, transactions: &[Arc<FrozenTransaction>], extents: &[(Key, DataBlock)]) {
+        self.items.finish_commit(transactions.len(), extents);
+        let tick = self.advance_tick();
+        self.commits.set_last_commit_tick(tick);
+        let sequence = transactions.last().expect("a commit has a transaction").sequence;
+        if let Some(unreadable) = self.locks.finish_early_releases(sequence) {
+            unreadable.iter().for_each(|range| self.items.discard_range(range));
+            self.signals.state_changed.notify_waiters();
+        }
+        self.answer_revocations();
+        for transaction in transactions {
+            self.predictor.record_commit(&transaction.changes);
+            self.return_credit(transaction.contents.credit);
+        }
+    }
+
+    /// Starts the commit of the new names in `directory`, so that it overlaps the rest of another client's path walk.
+    pub fn commit_for_walker(&mut self, directory: InodeNumber) {
+        if self.items.has_open_values(&KeyRange::for_kind(directory, KeyKind::DirectoryEntry)) {
+            self.request_commit();
+        }
+    }
+}

@@ -1,0 +1,155 @@
+//! Takes each revocation through its phases, and answers it.
+
+use logmerge_format::{InodeNumber, KeyRange};
+use logmerge_rpc::messages::{LockMode, Prefetch, Release, Revocation, ShardId};
+
+use super::State;
+use crate::contexts::OperationContext;
+use crate::keys::{get_retained_mode, is_permitted};
+use crate::locks::{IdleLock, LockView, PendingRevocation, RevocationPhase};
+use crate::prefetch::Offers;
+
+impl State {
+    pub fn add_revocation(&mut self, shard_id: ShardId, mut revocation: Revocation) {
+        self.metrics.revocations.inc();
+        tracing::trace!(required = ?revocation.required, retained = ?revocation.retained, "lock revoked");
+        let (predictor, view) = self.split_predictor();
+        let idle = predictor.record_revocation(view, &revocation);
+        self.release_voluntarily(idle, Vec::new());
+        let original_range = revocation.required.clone();
+        let (predictor, view) = self.split_predictor();
+        // An operation that has repeated its request must keep the keys that nobody has asked for.
+        if let Some(range) =
+            predictor.widen_revocation(view, &revocation).filter(|_| !view.operations.has_ticket())
+        {
+            assert!(
+                range.contains_range(&original_range),
+                "a revocation was narrowed (range={range:?}, required={original_range:?})"
+            );
+            (revocation.required, revocation.retained, revocation.prefetch) =
+                (range, None, Prefetch::default());
+        }
+        let mut pending = PendingRevocation {
+            shard_id,
+            revocation,
+            original_range,
+            phase: RevocationPhase::AwaitingPins,
+            received_time: self.get_monotonic_time(),
+        };
+        if !self.try_answer_revocation(&mut pending) {
+            self.locks.add_revocations([pending]);
+            self.resume_satisfied_requests();
+        }
+        self.release_excess_locks(1);
+    }
+
+    /// Resumes the revocations that wait for an invalidation which has finished.
+    pub fn finish_invalidation(&mut self, inodes: &[InodeNumber]) {
+        self.process.invalidations.remove_inodes(inodes);
+        for &inode in inodes.iter().filter(|inode| !self.process.invalidations.contains(**inode)) {
+            if let Some(copy) = self.process.open_inodes.restrict_copy(inode) {
+                self.log_end_of_caching(inode, copy.fingerprint);
+            }
+        }
+        self.signals.state_changed.notify_waiters();
+        self.answer_revocations();
+    }
+
+    /// Advances every pending revocation. Call it whenever a pin ends or a commit finishes.
+    pub fn answer_revocations(&mut self) {
+        if !self.locks.revocations().is_empty() {
+            let mut revocations = self.locks.take_revocations();
+            let pending_count = revocations.len();
+            revocations.retain_mut(|pending| !self.try_answer_revocation(pending));
+            if revocations.len() < pending_count {
+                self.signals.state_changed.notify_waiters();
+            }
+            self.locks.add_revocations(revocations);
+            self.resume_satisfied_requests();
+        }
+    }
+
+    fn try_answer_revocation(&mut self, pending: &mut PendingRevocation) -> bool {
+        let phase = self.start_next_phase(&pending.revocation);
+        match phase {
+            Some(phase) => pending.phase = phase,
+            None => self.answer_revocation(pending),
+        }
+        phase.is_none()
+    }
+
+    /// Returns `None` if the revocation can be answered now.
+    fn start_next_phase(
+        &mut self,
+        &Revocation { ref required, retained, .. }: &Revocation,
+    ) -> Option<RevocationPhase> {
+        let is_part_pinned = |(pinned, mode): (&KeyRange, LockMode)| {
+            !is_permitted(mode, retained) && pinned.overlaps(required)
+        };
+        if self.get_lock_view().is_invalidating(required) {
+            return Some(RevocationPhase::InvalidatingPages);
+        } else if self.operations.is_pinned(required, retained)
+            || self.iter_pinned_parts().any(is_part_pinned)
+        {
+            return Some(RevocationPhase::AwaitingPins);
+        }
+        let inodes = self.process.open_inodes.take_cached_inodes(required, retained);
+        if self.start_invalidation(inodes, retained) {
+            self.signals.state_changed.notify_waiters();
+            return Some(RevocationPhase::InvalidatingPages);
+        }
+        let needs_commit = self.get_lock_view().needs_commit(required, retained);
+        if needs_commit && self.items.has_open_changes(required) {
+            self.request_commit();
+        }
+        needs_commit.then_some(RevocationPhase::AwaitingCommit)
+    }
+
+    fn answer_revocation(&mut self, pending: &PendingRevocation) {
+        let Revocation { revocation_id, ref required, retained, requester: recipient, .. } =
+            pending.revocation;
+        // Of several widened revocations, only the first has locks to release.
+        let released = if self.locks.held().exceeds_mode(required, retained) {
+            required
+        } else {
+            &pending.original_range
+        };
+        let (predictor, view) = self.split_predictor();
+        let Offers { transferred, released: others, walked_directory } =
+            predictor.choose_offers(view, pending, released);
+        if let Some(directory) = walked_directory {
+            self.commit_for_walker(directory);
+        }
+        let mut offers = vec![(released.clone(), retained.unwrap_or(LockMode::Exclusive))];
+        offers.extend(transferred.into_iter().map(IdleLock::into_parts));
+        let transfers = if recipient.is_some() { self.build_transfers(&offers) } else { Vec::new() };
+        offers.extend(others.into_iter().map(IdleLock::into_parts));
+        let ranges = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode))).collect();
+        let revocation_id = Some(revocation_id);
+        self.release_locks(
+            Some(pending.shard_id),
+            Release { revocation_id, recipient, ranges, transfers, ..Release::default() },
+        );
+    }
+
+    /// Resumes the operations that wait for locks which another grant has since provided. Their requests may be
+    /// queued behind a revocation, whose invalidation waits for them.
+    fn resume_satisfied_requests(&mut self) {
+        if !self.process.invalidations.is_empty() {
+            self.resume_satisfied_operations(|view, range| view.is_invalidating(range));
+        }
+    }
+
+    /// Resumes each operation that has all its locks, among them one for which `is_selected` is true.
+    pub(super) fn resume_satisfied_operations(
+        &mut self,
+        is_selected: impl Fn(&LockView<'_>, &KeyRange) -> bool,
+    ) {
+        let view = self.get_lock_view();
+        let operation_ids = self.operations.list_ids(|OperationContext { locks, .. }| {
+            locks.iter().any(|(range, _)| is_selected(&view, range))
+                && locks.iter().all(|(range, mode)| view.is_lock_usable(range, *mode))
+        });
+        self.shards.resume_operations(|operation_id| operation_ids.contains(&operation_id));
+    }
+}

@@ -1,0 +1,33 @@
+//! This client's part in directories that several clients write.
+
+use std::time::Duration;
+
+use logmerge_format::Key;
+use logmerge_rpc::messages::WriterProbe;
+
+use super::State;
+use crate::locks::PendingProbe;
+
+impl State {
+    pub fn queue_writer_probe(&mut self, probe: WriterProbe) {
+        self.metrics.writer_probes.inc();
+        let ctime = self.get_own_ctime(probe.directory);
+        let received_time = self.read_clock().max(ctime);
+        let window = self.environment.settings.compute_lock_timeouts().writer_window;
+        let deadline =
+            self.get_monotonic_time() + window.saturating_sub(Duration::from_nanos(received_time - ctime));
+        self.writer_probes.add_probe(PendingProbe { probe, received_time, deadline });
+        self.signals.probe_received.notify_one();
+    }
+
+    pub fn answer_writer_probes(&mut self) {
+        let mut probes = std::mem::take(&mut self.writer_probes);
+        let get_own_ctime = |directory| self.get_own_ctime(directory);
+        for (directory, answer) in
+            probes.take_answers(self.get_monotonic_time(), &self.operations, get_own_ctime)
+        {
+            self.send_to_shard(&Key::for_directory_time(directory), answer);
+        }
+        self.writer_probes = probes;
+    }
+}
