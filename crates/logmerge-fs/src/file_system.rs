@@ -291,7 +291,8 @@ impl FileSystem {
     /// Deletes the committed orphans that no client has open, and finishes interrupted truncations. The leader
     /// asks one client to do this periodically, so applications need not.
     pub async fn sweep_orphans(&self) -> Result<()> {
-        crate::orphans::sweep_orphans(&self.shared.client).await
+        while crate::orphans::sweep_orphans(&self.shared.client).await?.is_break() {}
+        Ok(())
     }
 
     /// Runs `body` as one atomic operation. It may be called several times, so it must have no side effects.

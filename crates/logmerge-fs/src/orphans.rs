@@ -126,7 +126,8 @@ pub(crate) async fn lock_inode(client: &Client, inode: InodeNumber) -> Result<()
     client.run(lock).await
 }
 
-pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
+/// Returns `Break` if the sweep has ended early, after a long wait for a lock.
+pub(crate) async fn sweep_orphans(client: &Client) -> Result<ControlFlow<()>> {
     let mut range = KeyRange::for_kind(InodeNumber::ORPHAN_LIST, KeyKind::Orphan);
     let mut result = Ok(());
     loop {
@@ -140,13 +141,13 @@ pub(crate) async fn sweep_orphans(client: &Client) -> Result<()> {
             {
                 // One unreadable orphan must not keep the later ones from being deleted.
                 match reclaim_unless_open(client, inode).await {
-                    Ok(ControlFlow::Break(())) => return result,
+                    Ok(ControlFlow::Break(())) => return result.map(ControlFlow::Break),
                     other => result = result.and(other.map(drop)),
                 }
             }
         }
         if items.len() < SWEEP_BATCH_COUNT {
-            return result;
+            return result.map(ControlFlow::Continue);
         }
     }
 }

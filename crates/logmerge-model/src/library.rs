@@ -5,8 +5,8 @@ use std::ffi::OsStr;
 use std::path::{Path, PathBuf};
 
 use logmerge_fs::{
-    AttributeChanges, Attributes, Error, File, FileSystem, FileType, InodeNumber, Result, TimeChange,
-    Timestamp, XattrMode,
+    AttributeChanges, Attributes, Error, File, FileSystem, FileType, InodeNumber, MAX_ATOMIC_BYTES, Result,
+    TimeChange, Timestamp, WriteMode, WritePosition, XattrMode,
 };
 
 use crate::Target;
@@ -143,6 +143,12 @@ async fn run_file_operation(client: &FileSystem, file: &File, operation: &FileOp
             return Ok(Output::Contents(Contents(file.read_at(offset, length).await?.into())));
         }
         FileOperation::Write { offset, ref contents } => file.write_at(offset, &contents.0).await?,
+        // Half of the appends are those of a mount, which returns no offset.
+        FileOperation::Append(Contents(ref bytes))
+            if bytes.len() <= MAX_ATOMIC_BYTES && bytes.len() % 2 == 0 =>
+        {
+            file.write_bytes(bytes.clone().into(), WriteMode::Append(WritePosition::End), false).await?;
+        }
         FileOperation::Append(ref contents) => _ = file.append(&contents.0).await?,
         FileOperation::Truncate { size_bytes } => _ = file.set_size(size_bytes).await?,
         FileOperation::PunchHole { offset, length } => file.punch_hole(offset, length).await?,

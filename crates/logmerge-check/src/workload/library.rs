@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use async_trait::async_trait;
-use logmerge_fs::{AttributeChanges, Caller, FileSystem, RenameMode};
+use logmerge_fs::{AttributeChanges, Caller, FileSystem, RenameMode, WriteMode};
 
 use super::{Backend, SystemResult, WritePosition};
 use crate::history::ThreadId;
@@ -41,7 +41,10 @@ impl Backend for LibraryBackend {
             let file = self.client.open_or_create(parent, name, 0o600).await?.0;
             match position {
                 WritePosition::Start => file.write_at(0, contents).await,
-                WritePosition::End => file.append(contents).await.map(drop),
+                WritePosition::End => {
+                    let mode = WriteMode::Append(logmerge_fs::WritePosition::End);
+                    file.write_bytes(contents.to_vec().into(), mode, false).await.map(drop)
+                }
             }
         })
         .await

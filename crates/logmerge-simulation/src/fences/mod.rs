@@ -34,6 +34,8 @@ use crate::options::{choose_value, generate_options};
 use crate::{LEASE, Random, SeedReport, Simulation, assert_clean_and_reclaimable, connect_client};
 
 const EPISODE_COUNT: usize = 10;
+/// About as many messages as follow each other from a registration to the end of its replay.
+const REPLAY_MESSAGE_COUNT: u32 = 12;
 /// The first may hold a file lock.
 const UIDS: [u32; 2] = [1, 2];
 /// A call of a client that is cut off either returns from its caches, or waits for the rejoin.
@@ -52,6 +54,7 @@ struct Episode<'a> {
     simulation: &'a Simulation,
     random: &'a mut Random,
     plan: Plan,
+    max_latency: Duration,
     /// The host and the process of the fenced client.
     host: String,
     directory: PathBuf,
@@ -79,11 +82,12 @@ impl Episode<'_> {
         client.commit().await.expect("commit the tree");
     }
 
-    fn generate_program(&mut self) -> Vec<Operation> {
+    fn generate_program(&mut self, usual_side: u8) -> Vec<Operation> {
+        let side = usual_side ^ u8::from(self.random.random_bool(0.25));
         let operations = match self.random.random_range(0..4) {
             0 => generate_operations(&self.initial, self.random.random_range(0..12), self.random),
-            1 => choose_value(self.random, &Protocol::ALL).list_operations(self.random),
-            _ => self.plan.protocol.list_operations(self.random),
+            1 => choose_value(self.random, &Protocol::CHOICES).list_operations(side, self.random),
+            _ => self.plan.protocol.list_operations(side, self.random),
         };
         self.program_count += 1;
         let offset = self.program_count * PROGRAM_HANDLE_COUNT;
@@ -92,7 +96,7 @@ impl Episode<'_> {
 
     /// Interleaves the programs of the uids. Each operation has the index of its uid.
     fn generate_local_operations(&mut self) -> VecDeque<(usize, Operation)> {
-        let mut programs = UIDS.map(|_| VecDeque::from(self.generate_program()));
+        let mut programs = UIDS.map(|_| VecDeque::from(self.generate_program(0)));
         if self.random.random() {
             programs[self.random.random_range(0..UIDS.len())].clear();
         }
@@ -143,6 +147,7 @@ impl Episode<'_> {
     async fn end_cut_and_wait_for_replay_start(&mut self) {
         self.end_cut();
         timeout(LEASE, self.simulation.history.wait_for_event("register")).await.ok();
+        sleep(self.random.random_range(Duration::ZERO..self.max_latency * REPLAY_MESSAGE_COUNT)).await;
         wait_for_random_polls(&self.simulation.scheduler, self.random).await;
     }
 
@@ -158,12 +163,12 @@ impl Episode<'_> {
             self.record.unreplayable_uids.insert(UIDS[0]);
         }
         let (mut runner, mut calls) = (Runner::new(&client, &self.directory), Vec::new());
-        let operations = if self.plan.has_remote_changes { self.generate_program() } else { Vec::new() };
+        let operations = if self.plan.has_remote_changes { self.generate_program(1) } else { Vec::new() };
         for operation in operations {
             calls.push(runner.finish_call(0, operation).await);
         }
-        // It shows which changes are committed.
-        if self.random.random() {
+        // It shows which changes are committed, and needs every lock that a replay has taken.
+        if self.random.random() || !self.record.remote_phases.is_empty() {
             runner.read_tree(&mut calls).await;
         }
         client.read(self.directory.join("held")).await.expect("read the file whose lock causes the fence");
@@ -379,6 +384,7 @@ pub fn run_fence_seed(seed: u64) -> SeedReport {
             let episode = Episode {
                 simulation,
                 plan: Plan::generate(&mut random),
+                max_latency,
                 random: &mut random,
                 host: format!("mount-{index}"),
                 directory: format!("/episode-{index}").into(),

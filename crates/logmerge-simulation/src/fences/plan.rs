@@ -56,7 +56,7 @@ impl Plan {
             [FailoverBeforeRejoin, FailoverDuringReplay, CutDuringReplay, CutDuringReplay, CrashDuringReplay];
         let has_fence = cut != Cut::AllServersButOne;
         Self {
-            protocol: choose_value(random, &Protocol::ALL),
+            protocol: choose_value(random, &Protocol::CHOICES),
             cut,
             second_fault: (has_fence && random.random()).then(|| choose_value(random, &second_faults)),
             lock_use: (has_fence && random.random_bool(0.3))

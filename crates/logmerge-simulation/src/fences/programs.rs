@@ -34,7 +34,9 @@ pub(super) enum Protocol {
 }
 
 impl Protocol {
-    pub const ALL: [Self; 9] = [
+    /// A repeated protocol is more frequent.
+    pub const CHOICES: [Self; 10] = [
+        Self::Flag,
         Self::Flag,
         Self::LockFile,
         Self::DoneMarker,
@@ -46,15 +48,14 @@ impl Protocol {
         Self::Cleanup,
     ];
 
-    /// The calls do not depend on earlier results, since the check compares every result.
-    pub fn list_operations(self, random: &mut Random) -> Vec<Operation> {
+    /// The calls do not depend on earlier results, since the check compares every result. `side`, 0 or 1, selects the names.
+    pub fn list_operations(self, side: u8, random: &mut Random) -> Vec<Operation> {
         use Operation::*;
-        let side = random.random_range(0..2);
         let own = |name| PathBuf::from(format!("{name}-{side}"));
         let other = |name| PathBuf::from(format!("{name}-{}", 1 - side));
         let rename = |from, to| Rename { from, to, mode: RenameMode::Replace };
         let (write, read) = (generate_write(random), create_read(HANDLE));
-        match self {
+        let mut operations = match self {
             Self::Flag => vec![Create(own("flag"), HANDLE), Stat(other("flag")), Unlink(own("copy"))],
             Self::LockFile => {
                 vec![
@@ -96,7 +97,13 @@ impl Protocol {
                 .flat_map(|name| [own(name), other(name)])
                 .map(Unlink)
                 .collect(),
+        };
+        // Any result can follow an uncommitted change, and be the premise of a removal.
+        if random.random_bool(0.3) {
+            operations.insert(0, Mkdir(own("started")));
         }
+        operations.extend(random.random_bool(0.3).then(|| Unlink(own("copy"))));
+        operations
     }
 }
 

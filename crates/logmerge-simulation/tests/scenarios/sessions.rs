@@ -209,3 +209,21 @@ fn creates_renames_and_removals_of_32_clients_in_nested_directories_do_not_deadl
         assert!((2..=max_count + 1).contains(&(assert_fsck_clean(cluster).await.directory_count as i64)));
     });
 }
+
+#[test]
+fn requested_sweep_deletes_every_orphan_although_it_waits_for_a_fence() {
+    run_scenario(create_options(), async |simulation| {
+        let Simulation { cluster, scheduler, .. } = simulation;
+        let (mut open_files, hosts) = (Vec::new(), ["mount-0", "mount-1", "mount-2"]);
+        for host in hosts {
+            let client = start_client_process(simulation, host).await;
+            open_files.push(client.create_unnamed(logmerge_fs::InodeNumber::ROOT, 0o600).await.unwrap());
+            client.commit().await.unwrap();
+        }
+        hosts.iter().for_each(|host| scheduler.kill_process(host));
+        let sweeper = connect_client(cluster).await;
+        sweeper.sweep_orphans().await.unwrap();
+        sweeper.close().await.unwrap();
+        assert_eq!(assert_fsck_clean(cluster).await.inode_count, 1);
+    });
+}
