@@ -4,8 +4,8 @@ Usage: close-hides-loss-with-local-locks.py BINARY [--control]. With --control t
 """
 
 import os
-import time
 
+from fixture.fences import pause_and_evict_mount
 from fixture.files import get_result
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.loopback_cluster import start_servers_and_stores
@@ -20,9 +20,9 @@ def main(binary, directory, is_control):
     descriptor = os.open(first / "output", os.O_CREAT | os.O_WRONLY)
     os.fsync(descriptor)
     os.write(descriptor, b"result")
-    if cluster.pause_mount(0, (second / "output").read_bytes):
+    pause_and_evict_mount(cluster, first, cluster.processes["mount-0"].pid)
+    if (second / "output").read_bytes():
         raise RuntimeError("the write was committed before the pause")
-    time.sleep(2)
     outcome = get_result(os.close, descriptor)
     print(f"close: expected EIO, actual {outcome}")
     return int(outcome == "success")

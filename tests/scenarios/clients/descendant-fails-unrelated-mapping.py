@@ -1,4 +1,4 @@
-"""A descendant of a process that lost a lock only reads a WAL database. An unrelated process's SQLite then fails or gets SIGBUS.
+"""A descendant of a process that lost a lock only reads a WAL database. Another user's SQLite then fails or gets SIGBUS.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 The lost lock is on another file, and both connections are opened after the fence. With --control the reader is no descendant.
@@ -9,13 +9,14 @@ import os
 import signal
 import sqlite3
 import subprocess
-import sys
 import time
 
+from fixture.fences import build_user_command
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
 from fixture.processes import run_in_child
 
+HOLDER_UID = 1000
 READER = """import sqlite3, sys
 print(flush=True); input()
 database = sqlite3.connect("database")
@@ -26,7 +27,9 @@ def run_test(binary, directory, is_control):
     cluster = start_small_cluster(binary, directory, 2, settings=["lease=3s"])
     local, remote = cluster.mounts
     (remote / "lock").touch()
-    holder_prefix, reader_command = ["flock", "--close", "lock"], [sys.executable, "-c", READER]
+    remote.chmod(0o777)
+    holder_prefix = build_user_command(HOLDER_UID, "flock", "--close", "lock")
+    reader_command = ["/usr/bin/python3", "-c", READER]
     commands = [holder_prefix + reader_command] + [reader_command] * is_control
     jobs = [
         subprocess.Popen(command, cwd=local, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -43,6 +46,8 @@ def run_test(binary, directory, is_control):
     def run_writer():
         database = sqlite3.connect(local / "database", isolation_level=None)
         database.executescript("PRAGMA journal_mode=WAL; CREATE TABLE samples(id)")
+        for path in local.glob("database*"):
+            path.chmod(0o666)
         os.write(jobs[-1].stdin.fileno(), b"\n")
         print("reader:", jobs[-1].stdout.readline())
         for row_id in range(10):

@@ -1,7 +1,7 @@
 """A refused writeback reverts SQLite's WAL index, and a new connection then overwrites acknowledged transactions.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
-A process has lost the flock of an unrelated file in a fence. It later queries a database that is newer than the fence, and exits.
+Another user's process has lost the flock of an unrelated file in a fence. It later queries a database that is newer than the fence, and exits.
 The writer's idle connection keeps its lock of the index, so a new connection runs no recovery. One node opens the database.
 With --control that process closes the unrelated file first.
 """
@@ -45,16 +45,18 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster = NetworkCluster(binary, directory, mount_count=2, store_capacity="256MiB", settings=["lease=5s"])
     local, remote = cluster.mount_points
     reader, writer, later_writer = (start_interpreter(local) for _ in range(3))
+    local.chmod(0o777)
+    run_statement(reader, "import os; os.setuid(1000)")
     result = run_statement(reader, "lock = open('lock', 'w'); fcntl.flock(lock, fcntl.LOCK_EX)")
     require(result == "ok", f"flock failed ({result=})")
     run_command("touch", local / "probe")
     run_command("sync", "-f", local)
     cluster.block_traffic(cluster.servers, ["mount-0"])
     # This waits for the fence.
-    run_command("touch", remote / "probe")
+    run_command("flock", remote / "lock", "true")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     if is_control:
         run_statement(reader, "lock.close()")
     acknowledged: list[int] = []
@@ -65,6 +67,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
 
     run_statement(writer, CONNECT)
     run_statement(writer, "db.executescript('PRAGMA journal_mode=WAL; CREATE TABLE samples(value)')")
+    for path in local.glob("database*"):
+        path.chmod(0o666)
     insert_row(writer, 1)
     require(acknowledged == [1], "the first insert failed")
     time.sleep(WRITEBACK_SECONDS)

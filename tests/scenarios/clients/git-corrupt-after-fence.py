@@ -41,7 +41,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster.unblock_traffic()
     if not is_control:
         require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     signer.with_suffix(".resume").touch()
     git.wait()
     clone_status, output = run_shell(f"git clone -q --no-local {remote} {directory}/clone")

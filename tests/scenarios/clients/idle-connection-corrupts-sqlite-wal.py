@@ -80,7 +80,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     run_command("touch", remote / "probe")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     if is_control:
         idle_process.communicate(b"\n")
     log_path = directory / "acknowledged"

@@ -7,6 +7,7 @@ With --control the idle process has exited.
 import fcntl
 import mmap
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
@@ -14,12 +15,13 @@ from pathlib import Path
 from fixture.files import get_result, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, run_in_child, run_shell, wait_until
+from fixture.processes import require, run_in_child, run_shell, switch_user, wait_until
 
-REVERTED_STATUS = 10
+REVERTED_STATUS, OTHER_UID = 10, 1000
 
 
 def store_and_load(path: Path) -> int:
+    switch_user(OTHER_UID)
     descriptor = os.open(path, os.O_RDWR)
     fcntl.lockf(descriptor, fcntl.LOCK_EX)
     mapping = mmap.mmap(descriptor, 0)
@@ -34,6 +36,7 @@ def store_and_load(path: Path) -> int:
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster = NetworkCluster(binary, directory, mount_count=2, store_capacity="256MiB", settings=["lease=3s"])
     local, remote = cluster.mount_points
+    os.umask(0)
     write_synced_file(local / "file", b"old".ljust(4096))
     command = ["sh", "-c", "exec 9<> file; flock 9; echo; read line"]
     idle_process = subprocess.Popen(command, cwd=local, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
@@ -42,12 +45,12 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     require(run_shell(f"flock {remote}/file true")[0] == 0, "the lock did not end")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     if is_control:
         idle_process.communicate(b"\n")
-    print("expected: contents=b'new', an error or SIGBUS")
+    print("expected: contents=b'new', a failed unlock or SIGBUS")
     exit_status = run_in_child(lambda: store_and_load(local / "file"), 40)
-    require(exit_status, "the writer did not exit")
+    require(exit_status in (0, REVERTED_STATUS, -signal.SIGBUS), f"the writer failed ({exit_status=})")
     return exit_status == REVERTED_STATUS
 
 

@@ -8,6 +8,7 @@ import ctypes
 import os
 from pathlib import Path
 
+from fixture.fences import evict_mount, resume_mount
 from fixture.files import get_result
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
@@ -34,12 +35,13 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     if is_control:
         os.fsync(descriptor)
     cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
-    # This waits for the fence.
+    evict_mount(cluster, local)
     (remote / "probe").touch()
     require((remote / "directory").exists() == is_control, f"wrong state of the directory ({is_control=})")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 60), "mount-0 was not fenced")
     require(wait_until((local / "probe").exists, 30), "mount-0 did not rejoin")
+    resume_mount(local)
     actual = {"getdents": get_result(read_entries, descriptor)}
     for name, target in [("directory", descriptor), ("file", file_descriptor)]:
         actual[f"fstat {name}"] = get_result(os.fstat, target)

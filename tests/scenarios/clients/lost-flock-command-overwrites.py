@@ -28,7 +28,7 @@ def run_test(binary, directory, is_control):
     os.write(os.open(remote / "data", os.O_WRONLY | os.O_SYNC), b"NEW")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     process.communicate(b"\n")
     result = process.returncode
     contents = read_file(remote / "data")

@@ -1,7 +1,7 @@
 """After a fence, a process overwrites the next holder's data under a flock descriptor that it did not lock through.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
-Cases: an orphan, the receiver of the descriptor, a process that closes a duplicate, and a store through a mapping.
+Cases: an orphan, the receiver of the descriptor, a process that closes a duplicate, and a store through a mapping. Each has its own uid.
 With --control each process requests the lock itself, and closes no duplicate.
 """
 
@@ -14,7 +14,7 @@ import socket
 from fixture.files import get_result, read_file, write_synced_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, run_shell, wait_until
+from fixture.processes import require, run_shell, switch_user, wait_until
 
 CASES = ["orphan", "socket", "duplicate", "mapping"]
 
@@ -57,11 +57,14 @@ def run_test(binary, directory, is_control):
     cluster = NetworkCluster(binary, directory, mount_count=2, store_capacity="256MiB", settings=["lease=3s"])
     local, remote = cluster.mount_points
     connections = {}
-    for case in CASES:
+    local.chmod(0o777)
+    os.umask(0)
+    for uid, case in enumerate(CASES, 1000):
         write_synced_file(local / f"{case}.lock", b"")
         write_synced_file(local / case, b"000")
         connections[case], child_connection = multiprocessing.Pipe()
         if os.fork() == 0:
+            switch_user(uid)
             run_holder(case, local, child_connection)
             os._exit(0)
         connections[case].recv()
@@ -71,7 +74,7 @@ def run_test(binary, directory, is_control):
         write_synced_file(remote / case, b"NEW")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     expected, has_failed = ("EIO", "success", b"NEW"), False
     print(f"expected (the write, a mkdir after the close, the contents): {expected}")
     for case, connection in connections.items():

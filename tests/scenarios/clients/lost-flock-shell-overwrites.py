@@ -25,20 +25,22 @@ def run_test(binary, directory, is_control):
         command = ["flock", "--no-fork", "lock", "sh", "-c", script]
     process = subprocess.Popen(command, cwd=local, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     process.stdout.readline()
+    local.chmod(0o777)
+    run_shell(f"sync {local}")
     cluster.block_traffic(cluster.servers, ["mount-0"])
     remote_descriptor = os.open(remote / "lock", os.O_RDWR)
     fcntl.flock(remote_descriptor, fcntl.LOCK_EX)
     os.write(os.open(remote / "data", os.O_WRONLY | os.O_SYNC), b"NEW")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     os.close(remote_descriptor)
-    new_holder_result = run_shell(f"flock {local}/lock mkdir {local}/directory")[0]
+    new_holder_result = run_shell(f"setpriv --reuid=1000 flock {local}/lock mkdir {local}/directory")[0]
     process.communicate(b"\n")
     result = process.returncode
     contents = read_file(remote / "data")
     print(f"expected: an error, contents=b'NEW'\nactual:   result={result}, contents={contents}")
-    print(f"exit status of a later flock command: expected 0, actual {new_holder_result}")
+    print(f"exit status of another user's later flock command: expected 0, actual {new_holder_result}")
     return contents != b"NEW" or new_holder_result != 0
 
 

@@ -29,7 +29,7 @@ def run_test(binary, directory, is_control):
         fcntl.flock(lock, fcntl.LOCK_EX)
         write_synced_file(remote / "data", b"NEW")
         cluster.signal_node("mount-0", signal.SIGCONT)
-        require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+        require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
         job.stdin.write(b"\n")
         require(job.stdout.readline() == b"done\n", "the writer did not finish")
         data = read_file(remote / "data")

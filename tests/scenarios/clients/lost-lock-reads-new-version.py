@@ -17,7 +17,7 @@ from pathlib import Path
 from fixture.files import try_call, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
-from fixture.processes import require, run_shell, wait_until
+from fixture.processes import require, run_in_child, run_shell, wait_until
 
 SCHEMA = "CREATE TABLE pending(n); CREATE TABLE done(n); INSERT INTO pending VALUES (100); INSERT INTO done VALUES (0)"
 TRANSFER = "BEGIN IMMEDIATE; UPDATE pending SET n = n - 40; UPDATE done SET n = n + 40; COMMIT"
@@ -48,8 +48,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     time.sleep(6)
     # Another job on that node reads both files.
     query = "PRAGMA mmap_size=268435456; SELECT * FROM done"
-    other_job = run_shell(f"cat {local}/file > /dev/null && sqlite3 {local}/database '{query}'")
-    require(other_job[0] == 0, f"the other job failed ({other_job=})")
+    other_job = run_shell(f"cat {local}/file > /dev/null; sqlite3 {local}/database '{query}'")
+    print(f"{other_job=}")
 
     def send_contents() -> bytes:
         os.sendfile(copy, descriptor, 0, 3)
@@ -58,13 +58,20 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     if "--prefetch" in sys.argv:
         os.posix_fadvise(os.open(local / "file", os.O_RDONLY), 0, 0, os.POSIX_FADV_WILLNEED)
     contents = try_call(os.pread, descriptor, 3, 0) if is_control else try_call(send_contents)
-    try:
-        total = pending_count + reader.execute("SELECT n FROM done").fetchall()[0][0]
-        reader.execute("COMMIT")
-    except sqlite3.Error as error:
-        total = str(error)
+
+    def read_total() -> int:
+        """Returns 0 after an error."""
+        try:
+            total = pending_count + reader.execute("SELECT n FROM done").fetchall()[0][0]
+            reader.execute("COMMIT")
+        except sqlite3.Error:
+            return 0
+        return total
+
+    # A failed page fault raises SIGBUS.
+    total = run_in_child(read_total, 30)
     print(f"expected: contents=b'old' and total=100, or errors\nactual:   {contents=}, {total=}")
-    return total == 140 if "--mapping" in sys.argv else contents == b"new"
+    return total not in (0, 100, -signal.SIGBUS) if "--mapping" in sys.argv else contents == b"new"
 
 
 run_scenario(run_test, timeout=90)

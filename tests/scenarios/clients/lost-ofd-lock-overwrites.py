@@ -38,7 +38,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     write_synced_file(remote / "data", b"NEW")
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 30), "mount-0 was not fenced")
-    require(run_shell(f"touch {local}/probe")[0] == 0, "mount-0 did not rejoin")
+    require(run_shell(f"ls {local}")[0] == 0, "mount-0 did not rejoin")
     child.communicate(b"\n")
     contents = read_file(remote / "data")
     print("expected: an error, contents=b'NEW'")

@@ -5,10 +5,10 @@ The same as clients/mv-removes-sources-of-lost-copies, with such entries. With -
 """
 
 import os
-import signal
 import subprocess
 from pathlib import Path
 
+from fixture.fences import evict_first_mount
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
 from fixture.processes import require, run_command
@@ -39,10 +39,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     )
     # The full pipe stops the job soon after its first removal.
     require(any(line.startswith(b"removed") for line in job.stdout), "the removal did not start")
-    cluster.signal_node("mount-0", signal.SIGSTOP)
-    # This waits for the fence.
-    os.listdir(remote / "work/run")
-    cluster.signal_node("mount-0", signal.SIGCONT)
+    evict_first_mount(cluster)
     error_count = job.communicate(timeout=60)[0].count(b"Input/output error")
     lost_names = names - {path.name for path in remote.glob("*/run/*")}
     lost_count = len(lost_names)

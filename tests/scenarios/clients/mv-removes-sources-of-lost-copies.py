@@ -6,11 +6,10 @@ The mount is paused when the removal has started.
 With --control the job runs `cp -a && rm -r`, whose second process is refused every removal.
 """
 
-import os
-import signal
 import subprocess
 from pathlib import Path
 
+from fixture.fences import evict_first_mount
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
 from fixture.processes import require, run_command
@@ -40,10 +39,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     )
     # The full pipe stops the job soon after its first removal.
     require(any(line.startswith(b"removed") for line in job.stdout), "the removal did not start")
-    cluster.signal_node("mount-0", signal.SIGSTOP)
-    # This waits for the fence.
-    os.listdir(remote / "work/run")
-    cluster.signal_node("mount-0", signal.SIGCONT)
+    evict_first_mount(cluster)
     error_count = job.communicate(timeout=60)[0].count(b"Input/output error")
     sources, copies = (list_intact_names(remote / name / "run") for name in ("work", "results"))
     lost_count = len(names - sources - copies)

@@ -7,7 +7,7 @@ With --control the job has no such fallback.
 import os
 import shutil
 
-from fixture.fences import fence_first_mount
+from fixture.fences import evict_first_mount
 from fixture.files import get_result, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
@@ -27,7 +27,7 @@ def run_test(binary, directory, is_control):
     write_synced_file(local / "temporary", b"a" * 1000)
     with open(local / "temporary", "ab") as file:
         file.write(b"b" * 1000)
-    fence_first_mount(cluster, (remote / "temporary").stat)
+    evict_first_mount(cluster)
     require((remote / "temporary").stat().st_size == 1000, "the fence lost no write")
     result = get_result(os.link if is_control else link_or_copy, local / "temporary", local / "output")
     has_output = (remote / "output").exists()

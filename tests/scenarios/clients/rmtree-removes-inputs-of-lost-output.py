@@ -7,6 +7,7 @@ With --control the output is synced.
 import os
 import shutil
 
+from fixture.fences import evict_mount
 from fixture.files import read_file, write_file, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
@@ -26,7 +27,7 @@ def run_test(binary, directory, is_control):
     contents = b"".join(read_file(local / "inputs" / name) for name in NAMES)
     (write_synced_file if is_control else write_file)(local / "output", contents)
     cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
-    # This waits for the fence.
+    evict_mount(cluster, local)
     has_output = (remote / "output").exists()
     cluster.unblock_traffic()
     require(wait_until(lambda: cluster.count_fences("mount-0"), 60), "mount-0 was not fenced")

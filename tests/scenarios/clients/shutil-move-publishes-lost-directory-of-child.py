@@ -6,22 +6,12 @@ The rename is refused, so shutil.move copies the tree. With --control the moving
 
 import os
 import shutil
-import signal
-import time
 
+from fixture.fences import evict_first_mount
 from fixture.files import get_result
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
 from fixture.processes import run_in_child
-
-
-def fence_local_mount(cluster, remote_path):
-    cluster.signal_node("mount-0", signal.SIGSTOP)
-    # This waits for the fence.
-    os.stat(remote_path)
-    cluster.signal_node("mount-0", signal.SIGCONT)
-    time.sleep(1)
-    os.listdir(cluster.mounts[0])
 
 
 def run_test(binary, directory, is_control):
@@ -37,7 +27,7 @@ def run_test(binary, directory, is_control):
             output.write(b"b" * 1000)
 
     write_output() if is_control else run_in_child(write_output, 30)
-    fence_local_mount(cluster, remote / "staging/output")
+    evict_first_mount(cluster)
     result = get_result(shutil.move, local / "staging", local / "final")
     sizes = {str(path.relative_to(remote)): path.stat().st_size for path in remote.glob("*/*")}
     print(f"expected: final/output is absent or has 2000 bytes\nactual:   {result=}, {sizes=}")

@@ -6,21 +6,11 @@ The rename is refused, so shutil.move copies the tree and removes the source. --
 
 import os
 import shutil
-import signal
-import time
 
+from fixture.fences import evict_first_mount
 from fixture.files import get_result
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
-
-
-def fence_local_mount(cluster, remote_directory):
-    cluster.signal_node("mount-0", signal.SIGSTOP)
-    # This waits for the fence.
-    os.listdir(remote_directory)
-    cluster.signal_node("mount-0", signal.SIGCONT)
-    time.sleep(1)
-    os.listdir(cluster.mounts[0])
 
 
 def run_test(binary, directory, is_control):
@@ -33,7 +23,7 @@ def run_test(binary, directory, is_control):
         os.stat(remote / "staging/output")
         output.write(b"b" * 1000)
     (local / "staging/_SUCCESS").touch()
-    fence_local_mount(cluster, remote / "staging")
+    evict_first_mount(cluster)
     result = get_result(os.rename if is_control else shutil.move, local / "staging", local / "final")
     sizes = {str(path.relative_to(remote)): path.stat().st_size for path in remote.glob("*/*")}
     print(f"expected: EIO, or 2000 bytes in final/output\nactual:   {result=}, {sizes=}")

@@ -9,6 +9,7 @@ import subprocess
 import sys
 from pathlib import Path
 
+from fixture.fences import evict_mount
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
@@ -38,7 +39,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     job = subprocess.Popen(command, cwd=local, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     require(job.stdout.readline() == b"closed\n", "the job did not write its output")
     cluster.signal_node("mount-0", signal.SIGSTOP)
-    # This waits for the fence.
+    evict_mount(cluster, local)
     require((remote / "output.tmp").stat().st_size < len(CONTENTS), "the fence lost no write")
     cluster.signal_node("mount-0", signal.SIGCONT)
     job.communicate(b"\n", timeout=60)

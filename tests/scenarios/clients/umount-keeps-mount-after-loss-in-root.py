@@ -7,7 +7,7 @@ With --control the lost change is in a subdirectory.
 import os
 
 from fixture.cluster import is_mount_point
-from fixture.fences import fence_first_mount
+from fixture.fences import evict_first_mount
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
 from fixture.processes import run_shell
@@ -18,7 +18,7 @@ def run_test(binary, directory, is_control):
     local, remote = cluster.mounts
     name = "job/output" if is_control else "output"
     run_shell(f"mkdir {local}/job && sync {local} && mkdir {local}/{name}")
-    fence_first_mount(cluster, lambda: os.path.exists(remote / name))
+    evict_first_mount(cluster)
     first, is_mounted = run_shell(f"{binary} umount {local}"), is_mount_point(local)
     second = run_shell(f"{binary} umount {local}") if is_mounted else None
     print("expected: exit status 1 with first_inodes, is_mounted=False")

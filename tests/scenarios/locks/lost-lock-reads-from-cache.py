@@ -1,7 +1,7 @@
 """A descriptor that lost its shared lock in a fence reads another version of the file without an error.
 
 Usage: lost-lock-reads-from-cache.py LOGMERGE_BINARY [--control]
-The read succeeds once another process on the node has cached the file. With --control no other process reads it.
+The read succeeds once another process on the node has tried to cache the file. With --control no other process reads it.
 """
 
 import errno
@@ -38,7 +38,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     time.sleep(11)
     if not is_control:
         subprocess.run(
-            ["flock", "--shared", reader_path, "cat", reader_path], stdout=subprocess.DEVNULL, check=True
+            ["flock", "--shared", reader_path, "cat", reader_path], stdout=subprocess.DEVNULL, check=False
         )
     try:
         second_half = os.pread(reader, 4096, 4096)

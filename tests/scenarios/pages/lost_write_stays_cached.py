@@ -10,6 +10,7 @@ Usage: lost_write_stays_cached.py LOGMERGE [--control] [--legacy-kernel]
 import os
 import time
 
+from fixture.fences import evict_mount
 from fixture.files import get_result, write_synced_file
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
@@ -31,7 +32,7 @@ def test_reopen(binary, directory, is_control):
         assert os.pread(reader, 9, 0) == b"discarded"
     os.close(reader)
     os.close(writer)
-    (mounts[1] / "file").read_bytes()  # Returns when mount 0 is fenced.
+    evict_mount(cluster, mounts[0])
     cluster.unblock_traffic()
     os.listdir(mounts[0])  # Returns when it has rejoined.
     descriptor = os.open(path, os.O_RDONLY)

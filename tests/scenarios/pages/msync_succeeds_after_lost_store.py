@@ -13,6 +13,7 @@ import multiprocessing
 import os
 import sys
 
+from fixture.fences import evict_mount
 from fixture.files import get_result, write_synced_file
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
@@ -52,7 +53,7 @@ def test_msync(binary, directory, is_control):
         connection.recv()
     if "--no-fence" not in sys.argv:
         cluster.block_traffic(["mount-0"], cluster.nodes)
-        (mounts[1] / "file").read_bytes()  # Returns when mount 0 is fenced.
+        evict_mount(cluster, mounts[0])
         cluster.unblock_traffic()
         os.listdir(mounts[0])  # Returns when it has rejoined.
     results = {}

@@ -11,6 +11,7 @@ import ctypes
 import mmap
 import os
 
+from fixture.fences import evict_mount
 from fixture.files import get_result, libc, write_synced_file
 from fixture.isolation import IS_CONTROL, KERNEL_OPTIONS, run_scenario
 from fixture.network_cluster import NetworkCluster
@@ -36,7 +37,7 @@ def test_unlink(binary, directory, is_control):
     cluster.block_traffic(["mount-0"], cluster.nodes)
     if IS_CONTROL:
         assert libc.munmap(address, len(DATA)) == 0
-    (mounts[1] / "output").read_bytes()  # Returns when mount 0 is fenced.
+    evict_mount(cluster, mounts[0])
     cluster.unblock_traffic()
     directory = os.open(mounts[0], os.O_RDONLY)
     if not IS_CONTROL:

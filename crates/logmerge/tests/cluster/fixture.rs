@@ -127,6 +127,34 @@ impl Cluster {
         std::io::read_to_string(stream).unwrap()
     }
 
+    /// Returns a function that evicts the mount at `relative_path`, so that it replays nothing. Call this before stopping the mount:
+    /// a child that starts later would block in closing its copies of the mount's descriptors.
+    pub fn prepare_eviction(&self, relative_path: &str) -> impl FnOnce() + use<> {
+        let clients: Vec<Value> = serde_json::from_str(&self.run_command("clients list --json")).unwrap();
+        let is_match = |client: &&Value| client["name"].as_str().unwrap().ends_with(relative_path);
+        let client_id = clients.iter().find(is_match).unwrap()["id"].to_string();
+        let mut shell = Command::new("sh")
+            .args(["-c", r#"echo; read line; exec "$0" clients evict "$1" --config "$2" >&2"#])
+            .args([env!("CARGO_BIN_EXE_logmerge"), &client_id])
+            .arg(self.get_path("cluster.toml"))
+            .stdin(std::process::Stdio::piped())
+            .stdout(std::process::Stdio::piped())
+            .spawn()
+            .unwrap();
+        std::io::Read::read_exact(shell.stdout.as_mut().unwrap(), &mut [0]).unwrap();
+        // `wait` closes the standard input.
+        move || assert!(shell.wait().unwrap().success())
+    }
+
+    /// Makes the mount at `relative_path` lose its uncommitted changes, and waits until it has rejoined.
+    pub fn evict_mount(&self, relative_path: &str, process_id: Pid) {
+        let evict_client = self.prepare_eviction(relative_path);
+        send_signal(process_id, Signal::STOP);
+        evict_client();
+        send_signal(process_id, Signal::CONT);
+        self.run_script(&format!("ls {relative_path}"));
+    }
+
     /// `node` is `ROLE-INDEX`.
     pub fn get_process_id(&self, node: &str) -> Pid {
         let text = std::fs::read_to_string(self.get_path(node).join("pid")).unwrap();

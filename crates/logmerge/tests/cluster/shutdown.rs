@@ -120,10 +120,8 @@ fn sigterm_to_a_detached_mount_leaves_its_successor_mounted() {
 fn umount_and_the_mount_process_report_a_change_that_a_fence_discarded() {
     run_with_uncommitted_file("5min", |cluster, mut process| {
         let inode = cluster.run_script("sync extra; echo lost >> extra/file; stat --printf %i extra/file");
-        send_signal(Pid::from_child(&process.0), Signal::STOP);
-        let contents = fs::read(cluster.get_path("mnt/0/file"));
-        send_signal(Pid::from_child(&process.0), Signal::CONT);
-        assert_eq!(contents.unwrap(), b"text");
+        cluster.evict_mount("extra", Pid::from_child(&process.0));
+        assert_eq!(fs::read(cluster.get_path("mnt/0/file")).unwrap(), b"text");
 
         let expected =
             format!("a fence discarded changes of this mount (inode_count=1, first_inodes=[{inode}])");

@@ -57,6 +57,7 @@ fn fenced_mount_reports_its_losses_and_overwrites_nothing() {
             ["written", "mapped", "clean"].map(|name| open_read_write(fenced.join(name)));
         mapped.write_all_at(b"old", 0).unwrap();
         clean.sync_all().unwrap();
+        let evict_client = cluster.prepare_eviction("mnt/0");
         let mapping = Mapping::new(&mapped);
         mapping.write_byte(0, b'O');
         run_threads(1, |_| written.write_all_at(b"lost", 0).unwrap());
@@ -65,12 +66,16 @@ fn fenced_mount_reports_its_losses_and_overwrites_nothing() {
         super::lease_expiry::stop_after_expiry(cluster, "mount-0");
         let contents = fs::read(other.join("written"));
         let write_result = fs::write(other.join("mapped"), "new");
+        evict_client();
         cluster.send_signal("mount-0", Signal::CONT);
         assert_eq!(write_result.and(contents).unwrap(), b"");
 
         assert!(!fenced.join("lost").try_exists().unwrap());
+        assert_eq!([&clean, &clean].map(rustix::fs::fsync), [Err(Errno::IO), Ok(())]);
         let sync_file = |file: &File| run_threads(1, |_| rustix::fs::fsync(file))[0];
-        assert_eq!([&clean, &clean].map(sync_file), [Err(Errno::IO), Ok(())]);
+        assert_eq!(sync_file(&clean), Err(Errno::IO));
+        assert_eq!(sync_file(&mapped), Err(Errno::IO));
+        super::resume_mount(fenced);
         assert_eq!([&written, &written, &mapped].map(sync_file), [Err(Errno::IO); 3]);
         assert_eq!(fs::read(other.join("mapped")).unwrap(), b"new");
         assert_eq!(fs::read(fenced.join("mapped")).unwrap(), b"new");

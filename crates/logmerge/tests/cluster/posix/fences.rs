@@ -7,8 +7,13 @@ use std::os::unix::fs::OpenOptionsExt;
 
 use rustix::process::Signal;
 
-use super::{run_in_each_kernel_mode, run_threads};
+use super::{resume_mount, run_in_each_kernel_mode, run_threads};
 use crate::fixture::{Cluster, wait_until};
+
+/// Makes the first mount lose its uncommitted changes, and waits until it has rejoined.
+fn evict_first_mount(cluster: &Cluster) {
+    cluster.evict_mount("mnt/0", cluster.get_process_id("mount-0"));
+}
 
 #[test]
 fn fsync_reports_a_change_that_an_exited_thread_lost() {
@@ -16,13 +21,11 @@ fn fsync_reports_a_change_that_an_exited_thread_lost() {
         cluster.run_script("mkdir mnt/0/{changed,unrelated}; sync mnt/0");
         let unrelated = File::open(fenced.join("unrelated")).unwrap();
         run_threads(1, |_| fs::create_dir(fenced.join("changed/lost")).unwrap());
-        cluster.send_signal("mount-0", Signal::STOP);
-        let is_present = other.join("changed/lost").try_exists();
-        cluster.send_signal("mount-0", Signal::CONT);
-        assert!(!is_present.unwrap() && !fenced.join("changed/lost").try_exists().unwrap());
+        evict_first_mount(cluster);
+        assert!(![fenced, other].iter().any(|mount| mount.join("changed/lost").try_exists().unwrap()));
 
-        // This process lost nothing.
-        cluster.run_script("sync mnt/0/unrelated");
+        // This user lost nothing.
+        cluster.run_script("cd mnt/0; setpriv --reuid=1000 sync unrelated");
         assert_eq!(rustix::fs::fsync(&unrelated), Err(rustix::io::Errno::IO));
         unrelated.sync_all().unwrap();
     });
@@ -33,10 +36,9 @@ fn descriptor_fails_after_the_truncation_of_its_open_is_lost() {
     run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [fenced, other, _]| {
         cluster.run_script("echo old > mnt/0/file; sync mnt/0");
         let truncated = File::create(fenced.join("file")).unwrap();
-        cluster.send_signal("mount-0", Signal::STOP);
-        let contents = fs::read(other.join("file"));
-        cluster.send_signal("mount-0", Signal::CONT);
-        assert_eq!(contents.unwrap(), b"old\n");
+        evict_first_mount(cluster);
+        resume_mount(fenced);
+        assert_eq!(fs::read(other.join("file")).unwrap(), b"old\n");
         assert_eq!(fs::read(fenced.join("file")).unwrap(), b"old\n");
         assert_eq!(rustix::io::write(&truncated, b"x"), Err(rustix::io::Errno::IO));
     });
@@ -58,11 +60,11 @@ fn mapping_of_a_descriptor_that_lost_its_lock_cannot_overwrite_the_new_holder() 
 
         let reader = File::open(fenced.join("file")).unwrap();
         assert_eq!(deleted.seek(SeekFrom::End(0)).unwrap_err().raw_os_error(), Some(libc::EIO));
-        // A fault through the failed descriptor needs the page that `reader` has cached.
-        wait_until(|| {
-            super::sizes::read_with_sendfile(&reader, 0, 3).unwrap() == b"new"
-                && mapping.try_write_byte(0, b'x')
-        });
+        assert_eq!(
+            super::sizes::read_with_sendfile(&reader, 0, 3).unwrap_err().raw_os_error(),
+            Some(libc::EIO)
+        );
+        assert!(!mapping.try_write_byte(0, b'x'));
         drop(mapping);
         assert_eq!(fs::read(other.join("file")).unwrap(), b"new");
         assert_eq!(
@@ -79,10 +81,8 @@ fn store_through_a_failed_descriptor_fails_no_other_descriptor() {
         let writer = super::open_read_write(fenced.join("file"));
         let mapping = super::mappings::Mapping::new(&writer);
         rustix::io::write(&writer, b"lost").unwrap();
-        cluster.send_signal("mount-0", Signal::STOP);
-        let contents = fs::read(other.join("file"));
-        cluster.send_signal("mount-0", Signal::CONT);
-        assert_eq!(contents.unwrap(), b"old");
+        evict_first_mount(cluster);
+        resume_mount(fenced);
 
         let reader = File::open(fenced.join("file")).unwrap();
         wait_until(|| {
@@ -104,47 +104,37 @@ fn open_directory_is_usable_by_name_after_its_removal_is_lost() {
         cluster.run_script("mkdir mnt/0/directory; sync mnt/0");
         let _directory = File::open(fenced.join("directory")).unwrap();
         fs::remove_dir(fenced.join("directory")).unwrap();
-        cluster.send_signal("mount-0", Signal::STOP);
-        let result = fs::write(other.join("directory/file"), "data");
-        cluster.send_signal("mount-0", Signal::CONT);
-        result.unwrap();
+        evict_first_mount(cluster);
+        resume_mount(fenced);
+        fs::write(other.join("directory/file"), "data").unwrap();
         assert_eq!(cluster.run_script("cd mnt/0/directory; touch new; ls; cat file"), "file\nnew\ndata");
     });
-}
-
-/// Stops the first mount until `path`, which it has changed, has been read through the second.
-fn fence_first_mount(cluster: &Cluster, path: &str) {
-    cluster.send_signal("mount-0", Signal::STOP);
-    let result = cluster.get_path("mnt/1").join(path).try_exists();
-    cluster.send_signal("mount-0", Signal::CONT);
-    assert_eq!(result.unwrap(), cluster.get_path("mnt/0").join(path).try_exists().unwrap());
 }
 
 #[test]
 fn recursive_removal_after_a_lost_copy_removes_nothing_in_any_session() {
     run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, _| {
         cluster.run_script("cd mnt/0; mkdir input; touch input/{a,b,c}; sync .; cp -r input output");
-        fence_first_mount(cluster, "output");
+        evict_first_mount(cluster);
         let script = "cd mnt/0; rm -r input || setsid --wait rm -r input || echo refused; ls -A . input";
         assert_eq!(cluster.run_script(script), "refused\n.:\ninput\n\ninput:\na\nb\nc\n");
     });
 }
 
 #[test]
-fn input_of_a_lost_copy_cannot_be_overwritten_but_a_new_file_can() {
-    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, _| {
+fn input_of_a_lost_copy_cannot_be_overwritten_until_the_resume() {
+    run_in_each_kernel_mode("--set lease=3s --set commit_interval=1h", |cluster, [fenced, ..]| {
         cluster.run_script("cd mnt/0; echo data > input; sync .; cp input output");
-        fence_first_mount(cluster, "output");
-        let script = "cd mnt/0; echo data > new
-            for name in input new; do
-                echo appended >> $name
-                printf x | dd of=$name conv=notrunc || echo write $name
-                fallocate --punch-hole --length 2 $name || echo punch $name
-                echo replaced > $name || echo truncate $name
-            done
-            cat ../1/{input,new}";
-        let expected = "write input\npunch input\ntruncate input\ndata\nappended\nreplaced\n";
-        assert_eq!(cluster.run_script(script), expected);
+        evict_first_mount(cluster);
+        let script = "cd mnt/0
+            echo appended >> input || echo append
+            printf x | dd of=input conv=notrunc || echo write
+            fallocate --punch-hole --length 2 input || echo punch
+            echo replaced > input || echo truncate
+            cat ../1/input";
+        assert_eq!(cluster.run_script(script), "append\nwrite\npunch\ntruncate\ndata\n");
+        resume_mount(fenced);
+        assert_eq!(cluster.run_script(script), "replaced\n");
     });
 }
 
@@ -154,7 +144,8 @@ fn synchronous_append_that_reports_an_earlier_loss_has_no_effect() {
         cluster.run_script("touch mnt/0/log; sync mnt/0");
         let log = File::options().append(true).custom_flags(libc::O_SYNC).open(fenced.join("log")).unwrap();
         fs::write(fenced.join("lost"), "data").unwrap();
-        fence_first_mount(cluster, "lost");
+        evict_first_mount(cluster);
+        resume_mount(fenced);
         assert_eq!(rustix::io::write(&log, b"record"), Err(rustix::io::Errno::IO));
         assert_eq!(rustix::io::write(&log, b"record"), Ok(6));
         assert_eq!(fs::read(other.join("log")).unwrap(), b"record");

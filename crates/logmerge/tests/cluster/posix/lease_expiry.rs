@@ -396,11 +396,12 @@ fn fence_discards_the_pages_that_were_written_back_past_the_lease() {
         repeat_last_store(&mapping);
         stop_after_expiry(cluster, "mount-1");
         let offset = overwrite_last_page(first.join("file"));
-        assert_eq!(
-            call_and_resume(cluster, "mount-1", || read_with_sendfile(&reader, offset, 1)).unwrap(),
-            [2]
-        );
+        // No page is filled while a uid that has lost a store can map the file.
+        let result = call_and_resume(cluster, "mount-1", || read_with_sendfile(&reader, offset, 1));
+        assert_eq!(result.unwrap_err().raw_os_error(), Some(libc::EIO));
         assert_eq!([&reader, &file].map(rustix::fs::fsync), [Err(rustix::io::Errno::IO); 2]);
+        super::resume_mount(second);
+        assert_eq!(read_with_sendfile(&reader, offset, 1).unwrap(), [2]);
         assert_eq!(fs::read(first.join("file")).unwrap()[offset as usize], 2);
     });
 }
@@ -544,6 +545,17 @@ fn count_refused_reads(cluster: &Cluster, node: &str) -> usize {
     fs::read_to_string(cluster.get_path(node).join("log")).unwrap().lines().filter(is_refusal).count()
 }
 
+/// Resumes `mount` if a fence has lost an earlier change.
+fn set_old_time(mount: &std::path::Path, file: &File) {
+    wait_until(|| match file.set_modified(std::time::UNIX_EPOCH) {
+        Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+            super::resume_mount(mount);
+            false
+        }
+        result => result.map(|()| true).unwrap(),
+    });
+}
+
 /// Some stops come between the lease check of a READ or SETATTR and its reply. `get_file_bytes` receives the round.
 ///
 /// In each round, a thread repeats up to `max_refusal_count` reads that return only the new first page, one for each logged refusal.
@@ -559,7 +571,7 @@ fn check_replies_across_stops(get_file_bytes: fn(usize) -> usize, max_refusal_co
                 rustix::fs::fadvise(&readers[index], 0, None, rustix::fs::Advice::DontNeed).unwrap();
                 read_with_sendfile(&readers[index], 0, 1).unwrap();
             }
-            _ => readers[index].set_modified(std::time::UNIX_EPOCH).unwrap(),
+            _ => set_old_time(second, &readers[index]),
         };
         super::run_with_background(FILE_COUNT, send_request, || {
             for round in 1..=super::get_round_count(500) / 100 {
@@ -635,7 +647,7 @@ fn read_behind_a_change_of_times_waits_for_a_slow_rejoin() {
         };
         let signal_stores =
             |signal| (0..3).for_each(|index| cluster.send_signal(&format!("store-{index}"), signal));
-        let set_time = |index: usize, _| readers[index].set_modified(std::time::UNIX_EPOCH).unwrap();
+        let set_time = |index: usize, _| set_old_time(second, &readers[index]);
         let sleep_millis = |count| std::thread::sleep(Duration::from_millis(count));
         for (old_byte, new_byte) in [(1, 2), (3, 4), (5, 6)] {
             fill_files(old_byte);

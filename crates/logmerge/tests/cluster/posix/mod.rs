@@ -111,6 +111,11 @@ fn kill_leader(cluster: &Cluster) {
 }
 
 #[track_caller]
+/// Ends the refusals that follow a fence, for the mount that contains `path`.
+fn resume_mount(path: &std::path::Path) {
+    rustix::fs::setxattr(path, "system.logmerge.resume", b"", rustix::fs::XattrFlags::empty()).unwrap();
+}
+
 fn assert_no_mount_was_fenced(cluster: &Cluster) {
     assert_eq!(cluster.run_script("stat mnt/*/. >/dev/null; sed -n '/was fenced/p' mount-*/log"), "");
 }
