@@ -25,6 +25,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [synchronous-commits](synchronous-commits.md) | Commit each change before its reply | No completed call is lost, at several commits for each file | Only for removals by users of `fcntl` locks |
 | [client-deadlines](client-deadlines.md) | One deadline for every request to a client | A client that reaches no store is fenced within two leases | Yes |
 | [replay](replay.md) | A fenced client repeats its uncommitted operations, and compares every answer | No loss unless another node changed an input; clean in 18 of 22 fences under `pipeline` | Yes |
+| [refusal-by-uid](refusal-by-uid.md) | A uid that lost something in a fence changes nothing; file locks are reclaimed | The guards by process, session and minute are gone | Yes |
 | [client-operations](client-operations.md) | An operation is a closure that restarts after a miss | Atomicity and cancellation need no further code | Yes, without its single mutex |
 | [parallel-operations](parallel-operations.md) | Shared state and 256 item shards | 16 threads reach 2.3 to 3.2x of one; the target was 4x | Yes |
 | [partial-chunks](partial-chunks.md) | Extent lists and section checksums | A 4 KiB read or overwrite moves about 12 KB, not a chunk | Yes |

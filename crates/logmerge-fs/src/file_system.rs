@@ -84,6 +84,11 @@ pub trait Kernel: Send + Sync {
     /// Returns when the kernel's copies of the inodes in use reflect `event`. Calls can overlap.
     async fn handle_inode_event(self: Arc<Self>, event: InodeEvent);
 
+    /// The path under which programs have last used `inode`, for the log. Sends no request.
+    fn find_cached_path(&self, _inode: InodeNumber) -> Option<std::path::PathBuf> {
+        None
+    }
+
     /// Whether programs can use file locks that the library does not see.
     fn has_local_locks(&self) -> bool {
         false
@@ -394,6 +399,7 @@ impl ClientListener for Shared {
     }
 
     fn handle_lost_locks(&self, locks: &[AdvisoryLock]) {
+        self.log_lost_locks(locks);
         self.lock_holders.record_lost_locks(locks, &self.refusals);
     }
 

@@ -35,6 +35,7 @@ mod file_system;
 mod handle_status;
 mod inode;
 mod inode_uses;
+mod loss_log;
 mod losses;
 mod orphans;
 mod pages;

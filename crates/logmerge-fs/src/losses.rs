@@ -178,6 +178,10 @@ impl LossTracker {
         }
     }
 
+    pub fn has_unreported_loss(&self, inode: InodeNumber) -> bool {
+        self.lock_history().iter().any(|changes| changes.is_lost() && changes.inodes.contains(&inode))
+    }
+
     /// Returns the transaction for a change of `inode` that was lost before it entered one. A file's pages are lost one by one,
     /// and share a transaction until that has been reported.
     pub fn get_lost_transaction(&self, inode: InodeNumber) -> TransactionHandle {

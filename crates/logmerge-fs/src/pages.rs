@@ -266,6 +266,9 @@ impl File {
         let mut callers = Vec::from_iter(writers.iter().flat_map(|writer| writer.iter_callers()));
         drop(table);
         callers.push(self.to_file_system().caller);
+        if !shared.losses.has_unreported_loss(inode) {
+            shared.log_lost_pages(inode);
+        }
         let transaction = shared.losses.get_lost_transaction(inode);
         callers.into_iter().for_each(|caller| shared.record_change(transaction.clone(), caller, &[inode]));
     }

@@ -21,9 +21,6 @@ use parking_lot::{Mutex, RwLock};
 use crate::file_system::Shared;
 use crate::{Error, ErrorKind, FileSystem, Result};
 
-/// For each fence.
-const MAX_LOGGED_LOCK_COUNT: usize = 100;
-
 #[derive(Default)]
 struct RefusalTable {
     /// The refusals that only a resume ends.
@@ -95,9 +92,6 @@ impl Refusals {
     }
 
     pub fn add_lost_locks(&self, locks: &[AdvisoryLock]) {
-        for AdvisoryLock { inode, uid, process_id, .. } in locks.iter().take(MAX_LOGGED_LOCK_COUNT) {
-            tracing::error!(%inode, uid, process_id, "a fence has ended a file lock");
-        }
         self.update_table(|table| {
             for lock in locks {
                 table.lost_locks.entry(lock.uid).or_default().apply_action(AdvisoryAction::Lock, *lock);

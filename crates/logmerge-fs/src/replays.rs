@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use logmerge_client::{LockMode, Operation, ReplayReport};
-use logmerge_format::{InodeNumber, InodeValue, KeyKind};
+use logmerge_format::{InodeNumber, InodeValue};
 use logmerge_rpc::messages::RefusalReason;
 use parking_lot::Mutex;
 
@@ -12,9 +12,6 @@ use crate::Result;
 use crate::error::ensure;
 use crate::file_system::Shared;
 use crate::inode::Inode;
-
-/// For each fence.
-const MAX_LOGGED_OPERATION_COUNT: usize = 1000;
 
 #[derive(Default)]
 struct PageState {
@@ -41,11 +38,7 @@ impl SurvivingPages {
 
 impl Shared {
     pub fn apply_replay_report(&self, report: &ReplayReport, fence_count: u64) {
-        for operation in report.dropped_operations.iter().take(MAX_LOGGED_OPERATION_COUNT) {
-            let is_named = |kind| matches!(kind, Some(KeyKind::DirectoryEntry | KeyKind::Inode));
-            let items = Vec::from_iter(operation.keys.iter().filter(|key| is_named(key.kind())));
-            tracing::error!(uid = operation.uid, ?items, "a fence has discarded a change");
-        }
+        self.log_dropped_operations(&report.dropped_operations);
         // The report has one uid for each writeback, and the losses have all of its page writers.
         let mut losing_uids = self.losses.list_uids_with_losses();
         let select_uids =

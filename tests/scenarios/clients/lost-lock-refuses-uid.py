@@ -76,13 +76,22 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         "refused": list_refused_uids(local),
         "other user": run_as_user(OTHER_UID, local, "echo 1 > new && mv new shared && rm shared"),
         "read of a lock file": get_result((local / "command/lock").read_bytes),
+        "logged": bool(cluster.find_log_lines(f"{local}/command/lock", node="mount-0")),
         "intact lock": get_result(fcntl.flock, intact_lock, fcntl.LOCK_EX | fcntl.LOCK_NB),
     }
     for job in jobs.values():
         job.communicate(b"\n", timeout=60)
     actual["new jobs"] = {run_as_user(uids[name], local / name, "flock lock touch done") for name in jobs}
     data = {name: b"NEW" if name in lost_names else b"OLD" for name in jobs}
-    values = [data, [uids[name] for name in lost_names], 0, "success" if is_control else "EIO", "EAGAIN", {0}]
+    values = [
+        data,
+        [uids[name] for name in lost_names],
+        0,
+        "success" if is_control else "EIO",
+        not is_control,
+        "EAGAIN",
+        {0},
+    ]
     expected = dict(zip(actual, values, strict=True))
     print(f"expected: {expected}\nactual:   {actual}")
     return actual != expected

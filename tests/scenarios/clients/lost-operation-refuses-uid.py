@@ -35,6 +35,7 @@ JOBS = [
     ("mv input output", "rm -f input output"),
 ]
 FIRST_UID, OTHER_UID = 1000, 2000
+APPENDING_UID = FIRST_UID + 15
 UNRELATED_JOB = "echo 1 > new && echo 2 > new && mv new shared && sync shared && rm shared && ls */"
 
 
@@ -63,6 +64,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         is_refused = job.returncode != 0 and files == {"input": b"synced"}
         if not (job.returncode == 0 if is_control else is_refused):
             failures.append((scripts[uid], job.returncode, files))
+    log = "".join(cluster.find_log_lines("a fence has discarded a change", node="mount-0"))
+    lost_paths = [f"{local}/{uid}/output" for uid in scripts] + [f"{local}/{APPENDING_UID}/input"]
+    failures += [("not in the log", path) for path in lost_paths if path not in log and not is_control]
     actual = {"refused": list_refused_uids(local), "other user": run_as_user(OTHER_UID, local, UNRELATED_JOB)}
     resume_mount(local)
     actual["repeated job"] = run_as_user(FIRST_UID, local, "echo 1 > a && cp a b && rm a && sync b")

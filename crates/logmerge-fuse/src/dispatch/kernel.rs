@@ -39,6 +39,13 @@ impl Kernel for MountState {
         self.names.pending_creations.record_new_inode(caller_id, inode)
     }
 
+    fn find_cached_path(&self, inode: InodeNumber) -> Option<std::path::PathBuf> {
+        self.own_mount.find_directory_path(inode).or_else(|| {
+            let (parent, name) = self.names.file_names.get_name(inode)?;
+            Some(self.own_mount.find_directory_path(parent)?.join(name))
+        })
+    }
+
     fn has_local_locks(&self) -> bool {
         self.options.local_posix_locks
     }

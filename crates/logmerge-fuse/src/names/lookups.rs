@@ -118,6 +118,7 @@ impl KernelNames {
         let (thread_id, item) = (caller.caller().id, CheckedItem::Entry(target.0, target.1));
         let found = result.as_ref().ok().map(|entry| entry.attributes);
         let source = found.and_then(|found| {
+            self.file_names.record_name(found.inode, target);
             self.thread_replies.record_lookup(thread_id, target, found.inode, found.file_type)
         });
         self.thread_replies.record_attributes(caller.caller(), item, found.filter(|_| source.is_none()));

@@ -2,6 +2,7 @@
 
 mod creation;
 mod deleted_targets;
+mod file_names;
 mod listings;
 mod lookups;
 mod moved_names;
@@ -41,6 +42,7 @@ pub struct KernelNames {
     resolved_names: ResolvedNames,
     retained_inodes: RetainedInodes,
     pub pending_creations: PendingCreations,
+    pub file_names: file_names::FileNames,
     pub thread_replies: ThreadReplies,
 }
 
@@ -55,6 +57,7 @@ impl KernelNames {
         let (listing_policy, resolved_names, retained_inodes, pending_creations, thread_replies) =
             Default::default();
         Self {
+            file_names: file_names::FileNames::default(),
             attributes,
             directories,
             files,

@@ -72,6 +72,7 @@ impl KernelNames {
             let open = files.open_or_create_file(caller, (parent, name), options, flags, clear_setid);
             Box::pin(open).await.map_err(convert_conflict)?
         };
+        self.file_names.record_name(reply.0.inode, (parent, name));
         self.resolved_names.record_cached_name((parent, name), ResolvedName::File(reply.0.inode));
         Ok(self.finish_creation(caller, reply).await)
     }

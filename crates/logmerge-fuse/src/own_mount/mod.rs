@@ -164,6 +164,11 @@ impl OwnMount {
         Ok(())
     }
 
+    /// The path of `directory` below the original mount point, according to the kernel's dentries.
+    pub fn find_directory_path(&self, directory: InodeNumber) -> Option<PathBuf> {
+        self.extend_path(&(self.mount_point.clone(), self.root), directory)
+    }
+
     pub fn is_own_thread(&self, thread_id: u32) -> bool {
         self.threads.lock_shard(thread_id).contains_key(&thread_id)
     }

@@ -64,9 +64,9 @@ fn fenced_mount_reports_its_losses_and_overwrites_nothing() {
         fs::create_dir(fenced.join("lost")).unwrap();
 
         super::lease_expiry::stop_after_expiry(cluster, "mount-0");
+        evict_client();
         let contents = fs::read(other.join("written"));
         let write_result = fs::write(other.join("mapped"), "new");
-        evict_client();
         cluster.send_signal("mount-0", Signal::CONT);
         assert_eq!(write_result.and(contents).unwrap(), b"");
 
