@@ -99,6 +99,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [fault-harness](fault-harness.md) | A history model that loses exactly what P6 allows | The promises are checked from outside | Yes |
 | [hazards](hazards.md) | Name a test for each hazard | A table of those tests | Record |
 | [intermittent-failures](intermittent-failures.md) | Trace each rare test failure to its cause | Several were defects of the product | Record |
+| [test-runner](test-runner.md) | One scheduler that packs tests by their CPU time; ext4 as an oracle | A run is bound by CPU time, and by no single test | Yes |
 | [audit](audit.md) | Nine audits by a model, with separate checkers | Defects and their fixes, before lock shards | Record |
 | [audit-shards](audit-shards.md) | Repeat the independent audit on lock shards and the page cache | Found a hang, zeros in cached reads, a failing append and a late one | Current |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |

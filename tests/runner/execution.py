@@ -23,12 +23,18 @@ from catalog import (
 )
 from schedule import REAL_TIME_GROUP, select_cores
 
-PASSED, FAILED, SKIPPED = 0, 1, 77
+PASSED, SKIPPED = 0, 77
+# Those of a scenario and of Rust's test harness.
+FAILURE_STATUSES = (1, 101)
 GUEST_VARIABLES = {
     "linux-6.1": ["GUEST_KERNEL=stable"],
     "linux-6.1-writeback": ["GUEST_KERNEL=stable", "GUEST_WRITEBACK_SECONDS=5"],
     "linux-backports": ["GUEST_KERNEL=backports"],
 }
+# An emulated guest is many times slower than its host.
+GUEST_RACE_ROUND_COUNT = 200
+# A guest is one session, but needs the CPU share of a cluster's nine. That is the weight of niceness -10.
+GUEST_PRIORITY_SCRIPT = 'echo -10 >/proc/self/autogroup; exec nice -n -10 "$@"'
 XFS_SCRIPT = """image=$LOGMERGE_SCENARIO_DIRECTORY/xfs.img
     truncate --size 64G "$image" && mkfs.xfs -q -l size=64m "$image" &&
     mount -o loop "$image" "$LOGMERGE_SCENARIO_DIRECTORY" && exec "$@" """
@@ -48,7 +54,17 @@ def build_command(test_binary: Path, name: str, environment: str) -> list[str]:
     command = build_test_command(test_binary, name)
     if environment in GUEST_VARIABLES:
         variables = ["--unset=LOGMERGE_SCENARIO_DIRECTORY", *GUEST_VARIABLES[environment]]
-        return ["env", *variables, f"{ROOT}/scripts/run-in-guest", *command]
+        os.environ.setdefault("LOGMERGE_RACE_ROUNDS", str(GUEST_RACE_ROUND_COUNT))
+        return [
+            "sh",
+            "-c",
+            GUEST_PRIORITY_SCRIPT,
+            "sh",
+            "env",
+            *variables,
+            f"{ROOT}/scripts/run-in-guest",
+            *command,
+        ]
     if not is_scenario(name):
         command = [sys.executable, "-S", f"{SCENARIO_DIRECTORY}/fixture/isolated_command.py", *command]
     if environment == "xfs":
@@ -59,9 +75,9 @@ def build_command(test_binary: Path, name: str, environment: str) -> list[str]:
 def find_error(exit_status: int, expectation: Expectation) -> str | None:
     if exit_status == SKIPPED:
         print("skipped: the kernel lacks a feature that the test needs")
-    elif exit_status not in (PASSED, FAILED):
+    elif exit_status not in (PASSED, *FAILURE_STATUSES):
         return f"the test could not set itself up, or did not end (exit_status={exit_status})"
-    elif exit_status == FAILED and expectation is Expectation.PASS:
+    elif exit_status != PASSED and expectation is Expectation.PASS:
         return "the test failed"
     elif exit_status == PASSED and expectation is Expectation.FAILURE:
         return "an expected failure passed: remove it from expected-failures.txt and known-issues.md"

@@ -16,7 +16,7 @@ from catalog import RUNNER_DIRECTORY, list_scenarios, read_scenario_source
 
 SLOTS_PER_CORE = 8
 # Leases and timeouts run in real time, so the cores must have room for bursts.
-CPU_UTILIZATION = float(os.environ.get("LOGMERGE_TEST_UTILIZATION", "0.75"))
+CPU_UTILIZATION = float(os.environ.get("LOGMERGE_TEST_UTILIZATION", "0.9"))
 REAL_TIME_GROUP = "@tool:schedule:real-time"
 REAL_TIME_SOURCE_PATTERN = r"sched_setaffinity|fixture\.scheduling|SCHED_FIFO"
 REAL_TIME_RUST_TESTS = [
@@ -43,7 +43,7 @@ class Cost:
 
 # The costs of the tests that costs.txt lacks. The first matching filter applies.
 DEFAULT_COSTS = {
-    "test(@linux)": Cost(seconds=200, core_count=4),
+    "test(@linux)": Cost(seconds=100, core_count=3),
     "binary_id(logmerge::cluster)": Cost(seconds=30, core_count=0.6),
     "all()": Cost(seconds=0, core_count=1),
 }
