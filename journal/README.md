@@ -97,6 +97,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 |---|---|---|---|
 | [simulation](simulation.md) | One event loop per process, under a seeded scheduler | Failures replay exactly | Yes |
 | [fault-harness](fault-harness.md) | A history model that loses exactly what P6 allows | The promises are checked from outside | Yes |
+| [replay-checks](replay-checks.md) | Infer replays and refusals from the requests, and search the orders of directed episodes | 10 of 11 planted bugs fail within 16 seeds | Yes |
 | [hazards](hazards.md) | Name a test for each hazard | A table of those tests | Record |
 | [intermittent-failures](intermittent-failures.md) | Trace each rare test failure to its cause | Several were defects of the product | Record |
 | [test-runner](test-runner.md) | One scheduler that packs tests by their CPU time; ext4 as an oracle | A run is bound by CPU time, and by no single test | Yes |
