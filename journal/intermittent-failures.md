@@ -163,3 +163,9 @@ A model that had written none of the fixes planted each cause again, on Linux 7.
 | A commit for each walk | Start `true` while a descriptor of a stopped mount is open for writing | **Confirmed.** That took until the mount resumed, 5 s, and 17 ms without the descriptor |
 | `ESTALE` for a moved directory | A shorter timeout for the dentry's move | **The mechanism is confirmed.** 0.1 ms gave `ESTALE`. The original hundredth of a lease passed its one run |
 | Both calls of `fsync` succeeded after a fence | Close a duplicate descriptor after the servers have stopped | **Not reproduced** in 8 runs of the test, half of them at b1c06c7, or in 3 by hand with one server. There the `close` itself failed with `EIO`. The cause is still unknown |
+
+## `recover` gave up during a rollback
+
+The second `recover --confirm` of `operator/rollback-with-slow-clock` once exited 1 under load. A round in which two stores answer late restarts the rollback's wait of 4.4 leases, as it must, since a leader may have served
+meanwhile. The request had a fixed deadline of 11.5 leases, which three such rounds passed. Its timeout now counts from the last round of that wait, and only at the coordinator.
+`rollback_completes_after_store_outages_have_restarted_its_delay` failed before the change with the same message.

@@ -11,7 +11,7 @@ reply only when the calling thread next runs. A new set of rules had passed race
 renames, changes and reads, and the lease can expire. The kernel has one dentry that moves with its TTL, an attribute version, `i_rwsem`, and replies that are applied arbitrarily late. No step has a duration,
 except that an attribute TTL which is stored before three quarters of the lease ends before the lease does.
 
-With all 14 rules no answer is old in 196,158 states of names and 629,796 of attributes. Without any one rule the checker finds an old answer, within 132,000 states.
+With all 14 rules no answer is old in 196,158 states of names and 629,796 of attributes. With three threads those are 4.5 and 9.7 million states, and both together, with two threads, 30.2 million. Without any one rule the checker finds an old answer, within 132,000 states.
 
 ## What the model changed
 

@@ -87,6 +87,8 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
             Instant::now() + delay
         }));
         if Instant::now() < rollback_time {
+            // A round without enough stores restarts this delay, so it does not count toward the request's timeout.
+            shared.recovery.get_request()?.record_progress();
             return None;
         }
         let wall_time_nanos = environment.clock.get_wall_time_nanos();

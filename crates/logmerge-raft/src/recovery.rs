@@ -37,6 +37,14 @@ use crate::{Leadership, LogGaps, NotLeader, Replica, ReplicaError, StateMachine}
 pub(crate) struct RecoveryRequest {
     pub lost_server_indexes: Vec<u32>,
     pub confirmation_code: Option<u32>,
+    /// The request fails after a timeout from this time.
+    progress_time: Mutex<Instant>,
+}
+
+impl RecoveryRequest {
+    pub fn record_progress(&self) {
+        *self.progress_time.lock() = Instant::now();
+    }
 }
 
 #[derive(Default)]
@@ -377,16 +385,25 @@ impl<S: StateMachine> Replica<S> {
     ) -> Result<(), ReplicaError> {
         let shared = self.get_shared();
         tracing::warn!(?lost_server_indexes, ?confirmation_code, "recovery requested");
-        let request = Arc::new(RecoveryRequest { lost_server_indexes, confirmation_code });
+        let request = Arc::new(RecoveryRequest {
+            lost_server_indexes,
+            confirmation_code,
+            progress_time: Instant::now().into(),
+        });
         *shared.recovery.request.lock() = Arc::downgrade(&request);
-        // Long enough for the delay of a rollback, and to load a large snapshot again.
-        let deadline = Instant::now() + shared.peers.timeouts.election * 64;
+        // Long enough to load a large snapshot again.
+        let timeout = shared.peers.timeouts.election * 64;
         let mut connections = shared.create_connections();
-        while Instant::now() < deadline {
-            if let Some(incarnation) = shared.get_incarnation()
-                && incarnation.probe_servers(&mut connections).await.can_elect_leader()
-            {
-                return Ok(());
+        while request.progress_time.lock().elapsed() < timeout {
+            if let Some(incarnation) = shared.get_incarnation() {
+                let round = incarnation.probe_servers(&mut connections).await;
+                if round.can_elect_leader() {
+                    return Ok(());
+                }
+                // The coordinator's call decides the outcome, and its failure cancels this one.
+                if round.find_most_recent().is_some_and(|report| report.id != incarnation.id) {
+                    request.record_progress();
+                }
             }
             sleep(shared.peers.timeouts.retry_interval).await;
         }

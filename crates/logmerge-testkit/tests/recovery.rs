@@ -132,6 +132,23 @@ async fn running_clients_and_stores_discard_the_commits_that_a_recovery_lost() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn rollback_completes_after_store_outages_have_restarted_its_delay() {
+    let (cluster, _client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    erase_other_servers(&cluster).await;
+    start_servers(&cluster, &[0, 1, 2]).await;
+    let interrupt_stores = async {
+        for _ in 0..4 {
+            sleep(3 * LEASE).await;
+            STORES[1..].iter().for_each(|store| cluster.network().isolate_host(&store.to_host()));
+            sleep(LEASE / 2).await;
+            cluster.network().heal_partitions();
+        }
+    };
+    tokio::join!(roll_back(&cluster, &[]), interrupt_stores);
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn repeated_recoveries_from_one_disk_copy_reuse_no_id() {
     assert_repeated_recoveries_reuse_no_id(0).await;
 }
