@@ -32,6 +32,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [cold-reads](cold-reads.md) | Locks on whole groups, and a cache of encoded nodes | `scan` overtook MooseFS | Yes |
 | [truncation-and-orphans](truncation-and-orphans.md) | Set the size at once, and delete chunks in batches | Huge truncations are atomic and bounded | Yes |
 | [hybrid-clock](hybrid-clock.md) | Limit a client's clock by the leader's | One wrong clock no longer freezes file times | Yes |
+| [intent-log-model](intent-log-model.md) | Model-check the seal of an intent log before building it | Safe, with three rules that the design lacked | The model only |
 
 ## Mounts
 
@@ -52,6 +53,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [directory-moves](directory-moves.md) | Move locks that only a directory's users accept | Unrelated renames run in parallel; old kernels stay slow | Yes. The leader's move locks are gone |
 | [unmount](unmount.md) | Mount as `fuseblk` on an empty loop device | `umount` and `syncfs` wait for the commit | Yes, without the hook |
 | [one-kind-of-mount](one-kind-of-mount.md) | Require root and a loop device, and refuse overlay upper layers | A bind mount no longer slows a node | Yes |
+| [name-cache-model](name-cache-model.md) | Model-check TTLs for directories before building them | Safe, after three corrections of the design | The model only |
 
 ## Trees and merging
 
@@ -123,3 +125,4 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Record |
 | [cost-of-fixes](cost-of-fixes.md) | Time the corrected build beside 0.2.0 | `churn` runs at about half the rate, and shared appends at a 40th | Current |
 | [unfamiliar-workloads](unfamiliar-workloads.md) | Replay traces of real workflow engines | 1.1 to 2.4 times MooseFS, short of 3 | Current |
+| [emulated-delays](emulated-delays.md) | Delay connections and syncs inside the process | One host shows the latency of several | Yes |
