@@ -25,7 +25,7 @@ All figures are from one 32-core machine that also ran builds and other tests, a
 With half of the cores (`LOGMERGE_TEST_UTILIZATION=0.5`), the 1,813 tests outside guests took 668 s. The longest took under 300 s, so the total CPU time bounds a run, and no single test does.
 The slowest scenarios repeat a fault for a fixed number of rounds or seconds. Shortening them would change their workload and gain nothing, so their sleeps stayed.
 
-The same CPU time needs about two hours on two cores.
+With the guests, that CPU time needs about two hours on two cores.
 
 ## Guests
 
@@ -36,7 +36,8 @@ The same CPU time needs about two hours on two cores.
 | Guests at normal priority, beside other tests | Each got 0.8 to 1.1 cores, and one cluster elected no leader. The first guess was that the added cores stayed unused. But autogroups divide CPU time by session, and a native cluster has one for each node |
 | **Niceness -10 for the guest's session** | 2.4 to 2.8 cores. Three tests took 33, 34 and 57 s instead of 172, 174 and 187 s. The load had also fallen from 150 to 80 |
 
-A guest costs over 80 s of CPU time, against 2 s for the same test outside. So only seven race tests run on both stock kernels, with 200 rounds.
+A guest costs at least 50 s of CPU time, against 2 s for the same test outside, and 31 guests took 5,300 s. So only six race tests run on both stock kernels, with 200 rounds.
+A seventh, `append_that_overlaps_a_remote_truncation_exposes_no_padding`, had not ended after 6 minutes on 6.12, and runs in no guest. It takes 109 s outside.
 
 ## The ext4 oracle
 
