@@ -105,6 +105,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [test-runner](test-runner.md) | One scheduler that packs tests by their CPU time; ext4 as an oracle | A run is bound by CPU time, and by no single test | Yes |
 | [audit](audit.md) | Nine audits by a model, with separate checkers | Defects and their fixes, before lock shards | Record |
 | [audit-shards](audit-shards.md) | Repeat the independent audit on lock shards and the page cache | Found a hang, zeros in cached reads, a failing append and a late one | Current |
+| [audit-fences](audit-fences.md) | Audit replays and refusals through real mounts | Found two ways to lose data, and five avoidable failures after a fence | Current |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
 | [manual](manual.md) | Split the manual by reader | Holds the thresholds and definitions that only maintainers need | Yes |
 
