@@ -169,3 +169,9 @@ A model that had written none of the fixes planted each cause again, on Linux 7.
 The second `recover --confirm` of `operator/rollback-with-slow-clock` once exited 1 under load. A round in which two stores answer late restarts the rollback's wait of 4.4 leases, as it must, since a leader may have served
 meanwhile. The request had a fixed deadline of 11.5 leases, which three such rounds passed. Its timeout now counts from the last round of that wait, and only at the coordinator.
 `rollback_completes_after_store_outages_have_restarted_its_delay` failed before the change with the same message.
+
+## A periodic merge inside a cost test
+
+`system_calls_stay_within_their_round_trips` began to give 5 steps for one `mkdir`, against a limit of 1, on every run. A trace showed the same single lock request as before, just after a periodic cut and its merge.
+The test merged before each series to exclude that, but a forced cut does not restart the periodic timer, so the test had passed only because that cut fell into a repetition that it does not assert.
+It now pauses merging during each series. Its limits are unchanged.

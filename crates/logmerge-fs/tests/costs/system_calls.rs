@@ -98,8 +98,10 @@ async fn count_steps(
 async fn system_calls_stay_within_their_round_trips() {
     let (harness, mut exceeded) = (&Harness::start([]).await, Vec::new());
     for (call, limits) in STEP_LIMITS {
-        // A merge during a call would make its view stale.
+        // A merge during or just before a call would make it read the new main tree. The periodic cut can come at any time.
+        harness.cluster.set_merge_paused(false).await;
         harness.cluster.merge_and_wait().await;
+        harness.cluster.set_merge_paused(true).await;
         let mut report = format!("{call:8}");
         for state in [LockState::Unlocked, LockState::Committed, LockState::Uncommitted] {
             let (caller, root) = (Mount::connect(&harness.cluster).await, format!("{call} {state:?}"));
