@@ -26,7 +26,8 @@ completed calls, also on a node whose files nobody had touched. About 1,100 line
 - **Cached pages** answer at unknown times. Such a file is compared before each destructive change, again only after a release of its lock, and where its caching ended.
 - **Modified pages** could not simply join the log: the invalidation that produces their writebacks waits for reads, which wait for the replay. They follow it instead. Its last operation takes their
   exclusive locks, which are kept until the invalidation has ended. A store is an operation only from its writeback on, so a read between the two is compared only if its file is still cached or another change was uncommitted.
-- **Directory times** are written anew, since other clients may have seen later ones.
+- **`stat` and permission checks** send the same request. Reading the caller's kernel stack would add 15 µs to each step of a walk. So a reply's size and times count as an answer unless that thread next looks up a name
+  in the directory or opens the file. Each of those has a check of its own, so none withdraws a `stat`.
 - **Moves and changes of owner** are announced after the replay. A move lock inside it could wait for a user that waits for one of the blocked calls.
 
 ## Mistakes
@@ -40,7 +41,19 @@ completed calls, also on a node whose files nobody had touched. About 1,100 line
   starved sweeps on slow networks. It now ends after half a lease, and the leader starts no sweep while one waits for a client that has been silent for that long.
 - **The pause is soft state.** A simulated failover between the fence and the rejoin lost such a file. A new leader now pauses for three leases.
 
+A model that tested real mounts then found these:
+
+- **No directory time from a cached lock was logged**, since it was taken for a walk's. The flag example with a directory's mtime as the flag removed both copies. The fix has a cost: `git` and `realpath` call `lstat` on
+  ancestors, and another node's unrelated create there makes that replay unclean. Ignoring all directory times would avoid it, and would bring the loss back.
+- **Directory times were written anew**, so `tar` reported a changed file after a clean replay. The logged time is now kept unless the stored one is later.
+- **A remote `open` of the old file**, which is what causes the fence, dropped a rename over it and all later work. The deletion is now repeated as an orphan.
+- **The lookup and open of `echo >> log`** counted as reads of its size. They now count only for permissions.
+- **Any uid's lost lock** dropped the modified pages of all. Only those that this uid can have modified are now dropped.
+- **A sweep on a mount that was itself cut off** continued after its rejoin. The half lease now covers every wait of an orphan.
+
 ## Measurements
+
+The shares of clean replays are from before those six fixes.
 
 Four mounts, three servers and three stores on one shared 32-core host at a load of 60 to 100, with the dev profile and a lease of 2 s. One mount was cut off for 3 s at a random time, twelve times for each row.
 

@@ -22,7 +22,6 @@ impl Operation<'_> {
 
     /// Declares that this operation writes modified pages of `inode` back, for which an invalidation may be waiting.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
-        self.trace.mark_writeback();
         if self.state.process.invalidations.contains(inode)
             && let Ok(state) = self.get_exclusive_state()
         {

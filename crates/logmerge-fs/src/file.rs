@@ -156,7 +156,12 @@ impl Inode {
 impl FileSystem {
     /// Opens a regular file for reading and writing.
     pub async fn open(&self, inode: InodeNumber) -> Result<File> {
-        self.run(|operation| Inode::open_regular(operation, inode)).await?;
+        self.shared.client.confirm_permission_check(self.caller.id, inode);
+        self.run(|operation| {
+            operation.declare_permission_check();
+            Inode::open_regular(operation, inode)
+        })
+        .await?;
         Ok(File::new(self, inode))
     }
 }
@@ -336,6 +341,8 @@ impl File {
                 WriteMode::Writeback { offset, .. } => {
                     self.check_writeback(mode)?;
                     operation.declare_writeback(inode.number);
+                    let uids = self.description.shared.page_writers.list_uids(inode.number);
+                    uids.into_iter().for_each(|uid| operation.add_uid(uid));
                     data.truncate(inode.value.size_bytes.saturating_sub(offset) as usize);
                     offset
                 }

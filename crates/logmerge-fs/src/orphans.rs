@@ -72,20 +72,21 @@ impl Inode {
     }
 }
 
+fn reclaim_next_batch(operation: &mut Operation<'_>, number: InodeNumber) -> Result<Cleanup> {
+    operation.declare_internal();
+    operation.use_delete_credit();
+    let Some(mut inode) = Inode::find(operation, number, LockMode::Exclusive)? else {
+        return Ok(Cleanup::None);
+    };
+    let old_value = inode.value;
+    let cleanup = inode.reclaim_batch(operation)?;
+    if inode.value == old_value { Ok(cleanup) } else { inode.store_or_delete(operation, cleanup) }
+}
+
 /// Runs batches until `number` has no chunks left to delete.
 pub(crate) async fn reclaim_inode(client: &Client, number: InodeNumber) -> Result<Cleanup> {
-    let reclaim_batch = |operation: &mut Operation<'_>| -> Result<Cleanup> {
-        operation.declare_internal();
-        operation.use_delete_credit();
-        let Some(mut inode) = Inode::find(operation, number, LockMode::Exclusive)? else {
-            return Ok(Cleanup::None);
-        };
-        let old_value = inode.value;
-        let cleanup = inode.reclaim_batch(operation)?;
-        if inode.value == old_value { Ok(cleanup) } else { inode.store_or_delete(operation, cleanup) }
-    };
     loop {
-        match client.run(reclaim_batch).await? {
+        match client.run(|operation| reclaim_next_batch(operation, number)).await? {
             Cleanup::MoreChunks(_) => tokio::task::yield_now().await,
             cleanup => return Ok(cleanup),
         }
@@ -101,17 +102,26 @@ async fn reclaim_or_postpone(client: &Client, inode: InodeNumber) -> Cleanup {
     })
 }
 
-/// The holder of a lock reports its opens only when that is revoked. It can keep its caches if only a shared lock is requested.
-///
-/// Ends the sweep after half a lease of waiting for that lock. Its holder may have been fenced, and the leader then decides when
-/// to sweep again.
-async fn reclaim_unless_open(client: &Client, inode: InodeNumber) -> Result<ControlFlow<()>> {
-    let start_time = Instant::now();
-    lock_inode(client, inode).await?;
-    if start_time.elapsed() > client.transport().environment().settings.lease / 2 {
-        return Ok(ControlFlow::Break(()));
+/// Returns `Break` if `deadline` passes before the deletion starts.
+async fn reclaim_unless_open(
+    client: &Client,
+    inode: InodeNumber,
+    deadline: Instant,
+) -> Result<ControlFlow<()>> {
+    // Asking first avoids revoking the lock of a client that is using the file.
+    let mut is_open = client.check_open_elsewhere(inode).await?;
+    if !is_open {
+        // The holder of a lock reports its opens only when that is revoked. It can keep its caches if only a shared lock is requested.
+        lock_inode(client, inode).await?;
+        is_open = client.check_open_elsewhere(inode).await?;
     }
-    if !client.check_open_elsewhere(inode).await? {
+    let start_deletion = |operation: &mut Operation<'_>| match is_open {
+        _ if Instant::now() > deadline => Ok(None),
+        true => Ok(Some(Cleanup::None)),
+        false => reclaim_next_batch(operation, inode).map(Some),
+    };
+    let Some(cleanup) = client.run(start_deletion).await? else { return Ok(ControlFlow::Break(())) };
+    if let Cleanup::MoreChunks(_) = cleanup {
         let _ = reclaim_inode(client, inode).await?;
     }
     Ok(ControlFlow::Continue(()))
@@ -126,24 +136,25 @@ pub(crate) async fn lock_inode(client: &Client, inode: InodeNumber) -> Result<()
     client.run(lock).await
 }
 
-/// Returns `Break` if the sweep has ended early, after a long wait for a lock.
+/// Returns `Break` if the sweep has ended early, because one orphan took half a lease. A client may have been fenced meanwhile, whose
+/// open files then count as closed, and the leader decides when to sweep again.
 pub(crate) async fn sweep_orphans(client: &Client) -> Result<ControlFlow<()>> {
     let mut range = KeyRange::for_kind(InodeNumber::ORPHAN_LIST, KeyKind::Orphan);
-    let mut result = Ok(());
+    let (mut result, timeout) = (Ok(()), client.transport().environment().settings.lease / 2);
+    let mut deadline = Instant::now() + timeout;
     loop {
         let items = client.scan_committed(range.clone(), SWEEP_BATCH_COUNT).await?;
         for (key, _) in &items {
             range.start = key.to_successor();
-            // Asking first avoids revoking the lock of a client that is using the file.
             if let Some(inode) =
                 key.parse_fields().and_then(|key| key.parse_numeric_suffix()).map(InodeNumber)
-                && !client.check_open_elsewhere(inode).await?
             {
                 // One unreadable orphan must not keep the later ones from being deleted.
-                match reclaim_unless_open(client, inode).await {
+                match reclaim_unless_open(client, inode, deadline).await {
                     Ok(ControlFlow::Break(())) => return result.map(ControlFlow::Break),
                     other => result = result.and(other.map(drop)),
                 }
+                deadline = Instant::now() + timeout;
             }
         }
         if items.len() < SWEEP_BATCH_COUNT {

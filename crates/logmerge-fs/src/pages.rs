@@ -3,7 +3,7 @@
 //! A writeback has no uid, and a store into a cached page sends no request. So while a [refused](crate::refusals) uid can map a file
 //! for writing, or the file has a lost lock, no page of it is filled. The fence has dropped the earlier ones.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -94,6 +94,16 @@ impl PageWriters {
             table.inodes.remove(&inode);
             table.recent_inodes.retain(|other| *other != inode);
         }
+    }
+
+    /// The uids that can have modified a page of `inode`.
+    pub fn list_uids(&self, inode: InodeNumber) -> BTreeSet<u32> {
+        let mut table = self.table.lock();
+        table
+            .iter_writers(inode, u64::MAX)
+            .flat_map(|writer| writer.iter_callers())
+            .map(|caller| caller.uid)
+            .collect()
     }
 
     /// Fails if a store into a page of `inode` may be a refused change.

@@ -112,6 +112,7 @@ impl FileSystem {
     /// Fails with `EACCES` unless a mount's caller has `access`, a union of `R_OK`, `W_OK` and `X_OK`, to `inode`. Root passes.
     pub async fn check_caller_access(&self, inode: InodeNumber, access: u32) -> Result<()> {
         self.run(|operation| {
+            operation.declare_permission_check();
             let inode = Inode::load(operation, inode, LockMode::Shared)?;
             ensure(self.has_access(operation, &inode, access, self.read_credentials())?, libc::EACCES)
         })

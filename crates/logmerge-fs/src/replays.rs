@@ -39,7 +39,7 @@ impl SurvivingPages {
 impl Shared {
     pub fn apply_replay_report(&self, report: &ReplayReport, fence_count: u64) {
         self.log_dropped_operations(&report.dropped_operations);
-        // The report has one uid for each writeback, and the losses have all of its page writers.
+        // Those include every caller of a transaction that was repeated in part.
         let mut losing_uids = self.losses.list_uids_with_losses();
         let select_uids =
             |reason| report.refused_uids.iter().filter(move |entry| *entry.1 == reason).map(|(uid, _)| *uid);
@@ -48,8 +48,13 @@ impl Shared {
             .filter(|uid| !losing_uids.contains(uid));
         self.refusals.refuse_uids(other_uids, RefusalReason::ChangedAnswer);
         self.refusals.refuse_uids(losing_uids, RefusalReason::LostOperation);
+        // The refusal of a lost lock can end before a deferred writeback runs.
+        let mut unchanged_inodes = report.unchanged_inodes.clone();
+        unchanged_inodes.retain(|inode| {
+            self.page_writers.list_uids(*inode).is_disjoint(&report.lost_lock_uids)
+                && self.refusals.check_inode(*inode).is_ok()
+        });
         let mut state = self.surviving_pages.0.lock();
-        let unchanged_inodes = report.unchanged_inodes.clone();
         *state = PageState { fence_count, previous_fence_count: state.fence_count, unchanged_inodes };
     }
 }

@@ -19,13 +19,14 @@ pub struct WalkEntry {
 }
 
 impl FileSystem {
-    /// Like [`lookup`](Self::lookup), for a caller that keeps using the result.
+    /// Like [`lookup`](Self::lookup), for a caller that keeps using the result. A replay does not compare its size and times.
     pub async fn lookup_for_walk(
         &self,
         parent: InodeNumber,
         name: &OsStr,
         always_pins: bool,
     ) -> Result<WalkEntry> {
+        self.shared.client.confirm_permission_check(self.caller.id, parent);
         let key = Entry::build_key(parent, name)?;
         self.read_walk_entry(|_| Ok(&key), always_pins).await
     }
@@ -55,6 +56,7 @@ impl FileSystem {
         always_pins: bool,
     ) -> Result<WalkEntry> {
         let lookup = |operation: &mut Operation<'_>| {
+            operation.declare_permission_check();
             let key = select_key(operation)?;
             let inode = Inode::load_child(operation, key)?;
             let is_pinned = always_pins || inode.file_type == FileType::Fifo;
@@ -71,17 +73,29 @@ impl FileSystem {
     }
 
     /// Without `locks_time`, a directory's mtime and ctime may omit changes to its entries. Also returns whether they are complete.
+    ///
+    /// If this caller next opens `inode` or looks up a name in it, a replay does not compare the size and times.
     pub async fn get_attributes_for_walk(
         &self,
         inode: InodeNumber,
         locks_time: bool,
     ) -> Result<(Attributes, bool)> {
         self.run(|operation| {
+            operation.declare_possible_permission_check(self.caller.id, inode);
             let inode = Inode::load(operation, inode, LockMode::Shared)?;
             Ok(match inode.read_complete_attributes(operation, locks_time)? {
                 Some(attributes) => (attributes, true),
                 None => (inode.to_attributes(), false),
             })
+        })
+        .await
+    }
+
+    /// Like [`get_attributes`](Self::get_attributes), for a size and times that no program learns. A replay does not compare them.
+    pub async fn get_attributes_for_open(&self, inode: InodeNumber) -> Result<Attributes> {
+        self.run(|operation| {
+            operation.declare_permission_check();
+            Inode::load(operation, inode, LockMode::Shared)?.read_attributes(operation)
         })
         .await
     }
@@ -94,11 +108,8 @@ impl Inode {
         operation: &mut Operation<'_>,
         locks_time: bool,
     ) -> Result<Option<Attributes>> {
-        if !self.is_directory() || locks_time {
-            return self.read_attributes(operation).map(Some);
-        } else if !operation.is_directory_time_readable(self.number) {
-            return Ok(None);
-        }
-        Ok(Some(self.to_complete_attributes(operation.get_walked_directory_time(self.number)?)))
+        let is_readable =
+            !self.is_directory() || locks_time || operation.is_directory_time_readable(self.number);
+        is_readable.then(|| self.read_attributes(operation)).transpose()
     }
 }

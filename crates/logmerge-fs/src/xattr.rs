@@ -87,6 +87,7 @@ impl FileSystem {
         let (name, acl_kind) = (name.as_ref(), AclKind::from_xattr_name(name.as_ref()));
         let name = if acl_kind.is_some() { name.as_bytes() } else { validate_name(name)? };
         self.run(|operation| {
+            operation.declare_permission_check();
             let inode = Inode::load(operation, inode, LockMode::Shared)?;
             match acl_kind {
                 Some(kind) => inode.read_acl(operation, kind),

@@ -166,7 +166,7 @@ impl Items {
     }
 
     /// Oldest first.
-    pub fn iter_transactions(&self) -> impl Iterator<Item = &OpenTransaction> {
+    pub fn iter_transactions(&self) -> impl DoubleEndedIterator<Item = &OpenTransaction> {
         self.frozen.iter().map(|frozen| &frozen.contents).chain([&self.open])
     }
 

@@ -161,8 +161,9 @@ impl Operation<'_> {
         let key = Key::for_directory_time(directory);
         self.lock_key(&key, LockMode::ConcurrentWrite)?;
         let ctime = self.read_clock();
-        self.trace.add_step(Step::TouchDirectory(directory));
-        self.buffer_write(key, Some(DirectoryTimeValue { ctime, mtime: ctime.into() }.encode()), Some(ctime));
+        let time = DirectoryTimeValue::for_modification(ctime);
+        self.trace.add_step(Step::TouchDirectory(directory, time));
+        self.buffer_directory_time(key, time);
         Ok(())
     }
 
@@ -170,8 +171,9 @@ impl Operation<'_> {
     pub fn set_directory_mtime(&mut self, directory: InodeNumber, mtime: Timestamp) -> Result<(), Blocked> {
         let key = Key::for_directory_time(directory);
         let ctime = self.choose_superseding_ctime(&key)?;
-        self.trace.add_step(Step::SetDirectoryMtime(directory, mtime));
-        self.buffer_write(key, Some(DirectoryTimeValue { ctime, mtime }.encode()), Some(ctime));
+        let time = DirectoryTimeValue { ctime, mtime };
+        self.trace.add_step(Step::SetDirectoryMtime(directory, time));
+        self.buffer_directory_time(key, time);
         Ok(())
     }
 
@@ -180,21 +182,13 @@ impl Operation<'_> {
         &mut self,
         directory: InodeNumber,
     ) -> Result<Option<DirectoryTimeValue>, Blocked> {
-        let time = self.get_walked_directory_time(directory)?;
+        let time = self.read_directory_time(&Key::for_directory_time(directory), LockMode::Shared)?;
         let has_several_writers =
             self.context.as_ref().is_some_and(|context| context.unlocked_times.contains_key(&directory));
         if !has_several_writers {
             self.trace.add_directory_time(directory, time);
         }
         Ok(time)
-    }
-
-    /// Like `get_directory_time`, for a time that no program learns. A replay does not compare it.
-    pub fn get_walked_directory_time(
-        &mut self,
-        directory: InodeNumber,
-    ) -> Result<Option<DirectoryTimeValue>, Blocked> {
-        self.read_directory_time(&Key::for_directory_time(directory), LockMode::Shared)
     }
 
     /// Whether [`Self::get_directory_time`] needs no request to the leader.
@@ -563,6 +557,10 @@ impl<'a> Operation<'a> {
         let ctime = self.read_clock().max(previous.map_or(0, |time| time.ctime + 1));
         self.state.observe_time(ctime);
         Ok(ctime)
+    }
+
+    pub(crate) fn buffer_directory_time(&mut self, key: Key, time: DirectoryTimeValue) {
+        self.buffer_write(key, Some(time.encode()), Some(time.ctime));
     }
 
     fn buffer_write(&mut self, key: Key, value: Option<Bytes>, ctime: Option<HybridTime>) {

@@ -1,15 +1,17 @@
 //! The operations of one transaction, and the answers that were given between them. Each thread has its own part.
 
-use std::ops::Range;
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use crossbeam_utils::CachePadded;
+use logmerge_format::InodeNumber;
 use logmerge_runtime::Settings;
 use parking_lot::Mutex;
 use thread_local::ThreadLocal;
 
 use super::steps::{Role, Step};
+use super::tentative_answers::{TentativeAnswer, TentativeAnswers};
 
 /// A thread adds the size of its answers to the total in amounts of this size, so that readers share no cache line.
 const ANSWER_BATCH_BYTES: u64 = 16 << 10;
@@ -17,6 +19,10 @@ const ANSWER_BATCH_BYTES: u64 = 16 << 10;
 const MIN_ANSWER_LIMIT_BYTES: u64 = 16 << 20;
 /// The slots of the table that finds a repeated answer.
 const RECENT_ANSWER_COUNT: usize = 256;
+/// One growing vector would copy its steps, and touch twice their memory.
+const SEGMENT_STEP_COUNT: usize = 512;
+/// A segment ends when fewer of its steps are free.
+const MIN_FREE_STEP_COUNT: usize = 16;
 
 /// One completed operation.
 pub(super) struct Record {
@@ -26,6 +32,12 @@ pub(super) struct Record {
 }
 
 impl Record {
+    pub fn iter_uids(&self) -> impl Iterator<Item = u32> {
+        let added_uids =
+            self.steps.iter().filter_map(|step| if let Step::AddUid(uid) = step { Some(*uid) } else { None });
+        self.uid.into_iter().chain(added_uids)
+    }
+
     pub fn has_writes(&self) -> bool {
         self.steps.iter().any(Step::is_write)
     }
@@ -36,28 +48,42 @@ struct Header {
     position: u64,
     /// Orders the answers between two writes.
     time_nanos: u64,
-    step_indexes: Range<u32>,
+    step_count: u32,
     uid: Option<u32>,
     role: Role,
     has_writes: bool,
 }
 
-struct ThreadLog {
+#[derive(Default)]
+struct Segment {
     headers: Vec<Header>,
     steps: Vec<Step>,
-    /// The index of the first step at the position of the last header.
-    position_start_index: u32,
-    /// Indexes into `steps`, by the hash of the answer.
+}
+
+impl Segment {
+    /// Of a record whose steps start at `start_index`.
+    fn compute_record_bytes(&self, start_index: usize) -> u64 {
+        (size_of::<Header>() + self.steps[start_index..].iter().map(Step::compute_size_bytes).sum::<usize>())
+            as u64
+    }
+}
+
+struct ThreadLog {
+    full_segments: Vec<Segment>,
+    segment: Segment,
+    /// The index of the first step of `segment` at the position of its last header.
+    position_start_index: usize,
+    /// Indexes of steps of `segment`, by the hash of the answer.
     recent_answers: [u32; RECENT_ANSWER_COUNT],
     uncounted_bytes: u64,
 }
 
 impl Default for ThreadLog {
     fn default() -> Self {
-        let (headers, steps, position_start_index, uncounted_bytes) = Default::default();
+        let (full_segments, segment, position_start_index, uncounted_bytes) = Default::default();
         Self {
-            headers,
-            steps,
+            full_segments,
+            segment,
             position_start_index,
             recent_answers: [0; RECENT_ANSWER_COUNT],
             uncounted_bytes,
@@ -66,13 +92,23 @@ impl Default for ThreadLog {
 }
 
 impl ThreadLog {
+    /// Returns the index of the next record's first step.
+    fn start_record(&mut self) -> usize {
+        if self.segment.steps.len() + MIN_FREE_STEP_COUNT > SEGMENT_STEP_COUNT {
+            let headers = Vec::with_capacity(self.segment.headers.len() + MIN_FREE_STEP_COUNT);
+            let segment = Segment { headers, steps: Vec::with_capacity(SEGMENT_STEP_COUNT) };
+            self.full_segments.push(std::mem::replace(&mut self.segment, segment));
+        }
+        self.segment.steps.len()
+    }
+
     /// Omits the answer if this thread has given it since the last write. Every path walk repeats the same ones.
     fn add_answer(&mut self, step: Step) {
         let recent_index = &mut self.recent_answers[step.get_answer_hash() as usize % RECENT_ANSWER_COUNT];
-        if *recent_index < self.position_start_index || self.steps.get(*recent_index as usize) != Some(&step)
-        {
-            *recent_index = self.steps.len() as u32;
-            self.steps.push(step);
+        let (index, steps) = (*recent_index as usize, &mut self.segment.steps);
+        if index < self.position_start_index || steps.get(index) != Some(&step) {
+            *recent_index = steps.len() as u32;
+            steps.push(step);
         }
     }
 }
@@ -89,11 +125,16 @@ pub(super) enum LogGrowth {
 pub(crate) struct OperationLog {
     threads: ThreadLocal<CachePadded<Mutex<ThreadLog>>>,
     size_bytes: CachePadded<AtomicU64>,
+    tentative_answers: OnceLock<Box<TentativeAnswers>>,
 }
 
 impl OperationLog {
     pub fn is_full(&self, settings: &Settings) -> bool {
-        self.size_bytes.load(Relaxed) > settings.dirty_limit.as_u64()
+        self.get_position() > settings.dirty_limit.as_u64()
+    }
+
+    pub(super) fn get_position(&self) -> u64 {
+        self.size_bytes.load(Relaxed)
     }
 
     /// Returns the previous size.
@@ -112,47 +153,44 @@ impl OperationLog {
         settings: &Settings,
     ) -> LogGrowth {
         let mut thread = self.threads.get_or_default().lock();
-        let start_index = thread.steps.len();
-        thread.steps.extend(steps);
-        let step_bytes: usize = thread.steps[start_index..].iter().map(Step::compute_size_bytes).sum();
-        let (position, growth) = self.add_bytes((size_of::<Header>() + step_bytes) as u64, settings);
-        let step_indexes = start_index as u32..thread.steps.len() as u32;
-        thread.headers.push(Header { position, time_nanos: 0, step_indexes, uid, role, has_writes: true });
+        let (start_index, segment) = (thread.start_record(), &mut thread.segment);
+        segment.steps.extend(steps);
+        let (position, growth) = self.add_bytes(segment.compute_record_bytes(start_index), settings);
+        let step_count = (segment.steps.len() - start_index) as u32;
+        segment.headers.push(Header { position, time_nanos: 0, step_count, uid, role, has_writes: true });
         growth
     }
 
-    /// Logs reads that were answered at the monotonic `time`.
+    /// Logs reads that were answered at `position` and at the monotonic `time`.
     pub(super) fn add_answers(
         &self,
-        steps: impl Iterator<Item = Step>,
+        mut steps: impl Iterator<Item = Step>,
+        position: u64,
         time: Duration,
         settings: &Settings,
     ) -> LogGrowth {
         let mut thread = self.threads.get_or_default().lock();
-        let (position, start_index) = (self.size_bytes.load(Relaxed), thread.steps.len() as u32);
-        if thread.headers.last().is_none_or(|header| header.position != position) {
+        let start_index = thread.start_record();
+        if thread.segment.headers.last().is_none_or(|header| header.position != position) {
             thread.position_start_index = start_index;
         }
         if position > (2 * settings.dirty_limit.as_u64()).max(MIN_ANSWER_LIMIT_BYTES) {
             // The kernel's cached pages can have given an answer at any earlier position.
-            let mut steps = steps;
             let is_cached = steps.any(|step| matches!(step, Step::EndCaching { .. }));
             thread.add_answer(if is_cached { Step::UnknownCachedAnswer } else { Step::UnknownAnswer });
         } else {
             steps.for_each(|step| thread.add_answer(step));
         }
-        let step_indexes = start_index..thread.steps.len() as u32;
-        if step_indexes.is_empty() {
+        let step_count = (thread.segment.steps.len() - start_index) as u32;
+        if step_count == 0 {
             return LogGrowth::Ordinary;
         }
-        let step_bytes: usize =
-            thread.steps[start_index as usize..].iter().map(Step::compute_size_bytes).sum();
-        thread.uncounted_bytes += (size_of::<Header>() + step_bytes) as u64;
+        thread.uncounted_bytes += thread.segment.compute_record_bytes(start_index);
         let time_nanos = time.as_nanos() as u64;
-        thread.headers.push(Header {
+        thread.segment.headers.push(Header {
             position,
             time_nanos,
-            step_indexes,
+            step_count,
             uid: None,
             role: Role::Call,
             has_writes: false,
@@ -163,18 +201,45 @@ impl OperationLog {
         self.add_bytes(std::mem::take(&mut thread.uncounted_bytes), settings).1
     }
 
+    pub(super) fn add_tentative_answer(
+        &self,
+        caller_id: u32,
+        answer: TentativeAnswer,
+        settings: &Settings,
+    ) -> LogGrowth {
+        match self.tentative_answers.get_or_init(Box::default).replace_answer(caller_id, answer) {
+            Some(TentativeAnswer { step: Some(step), position, time, .. }) => {
+                self.add_answers([step].into_iter(), position, time, settings)
+            }
+            _ => LogGrowth::Ordinary,
+        }
+    }
+
+    /// See [`TentativeAnswers::withdraw_answer`].
+    pub(super) fn withdraw_answer(&self, caller_id: u32, inode: InodeNumber) -> bool {
+        self.tentative_answers.get().is_some_and(|answers| answers.withdraw_answer(caller_id, inode))
+    }
+
     /// Empties the log. The records are in an order in which the operations could have run one at a time.
     pub(super) fn take_records(&self) -> Vec<Record> {
         let mut records = Vec::new();
         for thread in &self.threads {
-            let ThreadLog { headers, steps, .. } = std::mem::take(&mut *thread.lock());
-            let mut steps = steps.into_iter();
-            records.extend(headers.into_iter().map(|header| {
-                let steps = steps.by_ref().take(header.step_indexes.len()).collect();
-                let order = (header.position, header.has_writes, header.time_nanos);
-                (order, Record { uid: header.uid, role: header.role, steps })
-            }));
+            let ThreadLog { full_segments, segment, .. } = std::mem::take(&mut *thread.lock());
+            for Segment { headers, steps } in full_segments.into_iter().chain([segment]) {
+                let mut steps = steps.into_iter();
+                records.extend(headers.into_iter().map(|header| {
+                    let steps = steps.by_ref().take(header.step_count as usize).collect();
+                    let order = (header.position, header.has_writes, header.time_nanos);
+                    (order, Record { uid: header.uid, role: header.role, steps })
+                }));
+            }
         }
+        let tentative_answers =
+            self.tentative_answers.get().into_iter().flat_map(|answers| answers.take_answers());
+        records.extend(tentative_answers.filter_map(|answer| {
+            let order = (answer.position, false, answer.time.as_nanos() as u64);
+            Some((order, Record { uid: None, role: Role::Call, steps: vec![answer.step?] }))
+        }));
         records.sort_by_key(|(order, _)| *order);
         records.into_iter().map(|(_, record)| record).collect()
     }

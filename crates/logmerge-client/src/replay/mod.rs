@@ -20,20 +20,20 @@ mod recording;
 mod repetition;
 mod report;
 mod steps;
+mod tentative_answers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use logmerge_format::{InodeNumber, Key, KeyKind};
 use logmerge_rpc::messages::LockMode;
-use logmerge_runtime::HashSet;
 
 use self::cached_files::CachedFiles;
 pub(crate) use self::gate::ReplayGate;
 pub(crate) use self::log::OperationLog;
 use self::log::Record;
 pub(crate) use self::recording::Trace;
-use self::repetition::{Conflict, Effects, Repetition, declare_step};
+use self::repetition::{Conflict, Effects, Repetition, ReplayContext, declare_step};
 pub use self::report::{DroppedOperation, RefusalReason, ReplayReport};
 use self::steps::Role;
 pub(crate) use self::steps::{Fingerprint, Step};
@@ -81,8 +81,7 @@ pub(crate) struct Replay {
     is_forbidden: bool,
     /// The fences during the replay.
     attempt_count: u32,
-    /// See [`Repetition`].
-    created_keys: HashSet<Key>,
+    context: ReplayContext,
     /// The files that may have modified pages, with their inode items at the fence.
     writable_files: Vec<(InodeNumber, Fingerprint)>,
     changes: RepeatedChanges,
@@ -128,13 +127,13 @@ impl Replay {
             has_changed_answer: records
                 .iter()
                 .any(|record| record.steps.contains(&Step::UnknownCachedAnswer)),
+            context: ReplayContext::new(&records),
             records,
             transactions,
             next_index: 0,
             new_transactions: Vec::new(),
             is_forbidden: false,
             attempt_count: 0,
-            created_keys: HashSet::default(),
             writable_files,
             changes: RepeatedChanges::default(),
         }
@@ -148,6 +147,7 @@ impl Replay {
         };
         let first_lost = self.new_transactions.drain(..).find(|(transaction, _)| !is_committed(transaction));
         self.next_index = first_lost.map_or(self.next_index, |(_, index)| index);
+        self.context.forget_directory_times();
         self.attempt_count += 1;
         self.is_forbidden |= self.attempt_count >= MAX_ATTEMPT_COUNT;
     }
@@ -175,11 +175,11 @@ impl Replay {
         }
         let is_complete = self.next_index == self.records.len() && !self.is_forbidden;
         let mut unchanged_inodes = BTreeSet::new();
-        if is_complete && !self.has_changed_answer && lost_lock_uids.is_empty() {
+        if is_complete && !self.has_changed_answer {
             unchanged_inodes = self.lock_writable_files(shared).await.unwrap_or_default();
         }
 
-        let report = ReplayReport { unchanged_inodes, ..self.build_report() };
+        let report = ReplayReport { unchanged_inodes, lost_lock_uids, ..self.build_report() };
         let sequence = shared.state.lock().process.last_commit_sequence();
         for (transaction, end_index) in self.transactions.drain(..) {
             transaction.set_outcome((end_index <= self.next_index).then_some(sequence));
@@ -211,8 +211,7 @@ impl Replay {
         while let Some(record) = self.records.get(self.next_index) {
             if !record.has_writes() {
                 self.check_answers(shared, None).await?;
-            } else if record.uid.is_some_and(|uid| lost_lock_uids.contains(&uid))
-                || record.role == Role::Writeback && !lost_lock_uids.is_empty()
+            } else if record.iter_uids().any(|uid| lost_lock_uids.contains(&uid))
                 || self.repeat_change(shared, &mut cached_files).await? == Progress::Stop
             {
                 break;
@@ -235,7 +234,7 @@ impl Replay {
         let remaining_records = &self.records[self.next_index..];
         run_operation(shared, |operation| {
             let own_steps = steps.unwrap_or(&remaining_records[0].steps);
-            match Repetition::repeat_steps(operation, own_steps, &self.created_keys) {
+            match Repetition::repeat_steps(operation, own_steps, &self.context) {
                 Ok(effects) if effects.is_destructive && permission == Permission::NoDestruction => {
                     Err(Conflict::Destructive)
                 }
@@ -301,9 +300,9 @@ impl Replay {
         }
         let record = &self.records[index];
         let transaction = match (result, record.role) {
-            (Ok((effects, transaction)), _) => {
+            (Ok((mut effects, transaction)), _) => {
                 cached_files.apply_record(record);
-                self.created_keys.extend(effects.created_keys);
+                self.context.apply_effects(&mut effects);
                 self.changes.moved_directories.extend(effects.moved_directories);
                 self.changes.inodes_with_new_owner.extend(effects.inodes_with_new_owner);
                 Some(transaction)
@@ -366,18 +365,12 @@ impl Replay {
             && (replayed_count == 0 || remaining.is_empty() && !self.has_changed_answer);
         let mut refused_uids = BTreeMap::new();
         if !is_clean {
-            let changers = repeated.iter().filter(is_call).filter_map(|record| record.uid);
+            let changers = repeated.iter().filter(is_call).flat_map(Record::iter_uids);
             refused_uids.extend(changers.map(|uid| (uid, RefusalReason::ChangedAnswer)));
-            let losers = dropped_operations.iter().filter_map(|operation| operation.uid);
+            let losers = remaining.iter().filter(is_call).flat_map(Record::iter_uids);
             refused_uids.extend(losers.map(|uid| (uid, RefusalReason::DroppedOperation)));
         }
-        ReplayReport {
-            is_clean,
-            replayed_count,
-            refused_uids,
-            dropped_operations,
-            unchanged_inodes: BTreeSet::new(),
-        }
+        ReplayReport { is_clean, replayed_count, refused_uids, dropped_operations, ..ReplayReport::default() }
     }
 }
 

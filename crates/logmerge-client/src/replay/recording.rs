@@ -3,20 +3,34 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use logmerge_format::{DirectoryTimeValue, Extent, FixedValue, InodeNumber, Key, KeyRange};
+use logmerge_format::{DirectoryTimeValue, Extent, FixedValue, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 use smallvec::SmallVec;
 
 use super::log::LogGrowth;
 use super::steps::{Fingerprint, Role, Scan, Step};
-use crate::Operation;
+use super::tentative_answers::TentativeAnswer;
+use crate::keys::parse_item_key;
 use crate::state::State;
+use crate::{Client, Operation};
+
+/// What a program learns of the inodes that an operation reads.
+#[derive(Default)]
+enum ReadScope {
+    #[default]
+    Everything,
+    /// Neither the size and times of a regular file, nor the time of a directory.
+    Permissions,
+    /// Like `Permissions`. `step` has the rest, which is a [tentative answer](super::tentative_answers).
+    Tentative { caller_id: u32, inode: InodeNumber, step: Option<Step> },
+}
 
 /// The steps of one call of an operation's closure.
 #[derive(Default)]
 pub(crate) struct Trace {
     uid: Option<u32>,
     role: Role,
+    scope: ReadScope,
     steps: SmallVec<[Step; 6]>,
 }
 
@@ -25,12 +39,20 @@ impl Trace {
         self.steps.push(step);
     }
 
-    pub fn mark_writeback(&mut self) {
-        self.role = Role::Writeback;
-    }
-
     pub fn add_read(&mut self, key: &Key, mode: LockMode, value: Option<&Bytes>) {
-        self.add_step(Step::Read { key: key.clone(), mode, fingerprint: Fingerprint::for_item(key, value) });
+        let build_step =
+            || Step::Read { key: key.clone(), mode, fingerprint: Fingerprint::for_item(key, value) };
+        if matches!(self.scope, ReadScope::Everything) {
+            return self.steps.push(build_step());
+        }
+        if let Some(fingerprint) = Fingerprint::for_file_permissions(key, value) {
+            self.steps.push(Step::ReadPermissions { inode: parse_item_key(key).inode, fingerprint });
+        } else if key.kind() != Some(KeyKind::DirectoryTime) {
+            return self.steps.push(build_step());
+        }
+        if let ReadScope::Tentative { step, .. } = &mut self.scope {
+            *step = Some(build_step());
+        }
     }
 
     pub fn add_directory_time(&mut self, directory: InodeNumber, time: Option<DirectoryTimeValue>) {
@@ -65,6 +87,11 @@ impl Operation<'_> {
         self.trace.uid = Some(uid);
     }
 
+    /// Names a further user whose changes the operation may contain, as a writeback does.
+    pub fn add_uid(&mut self, uid: u32) {
+        self.trace.add_step(Step::AddUid(uid));
+    }
+
     /// Declares that no program learns what this operation reads, and that any client can make up for its writes. A replay
     /// skips it if its reads differ.
     pub fn declare_internal(&mut self) {
@@ -77,9 +104,20 @@ impl Operation<'_> {
         self.trace.role = Role::Append;
     }
 
+    /// Declares that no program learns the size or the times of a regular file, or the time of a directory, from this operation.
+    pub fn declare_permission_check(&mut self) {
+        self.trace.scope = ReadScope::Permissions;
+    }
+
+    /// Like `declare_permission_check`, but those of `inode` count as an answer to `caller_id`, unless
+    /// [`Client::confirm_permission_check`] follows before its next such operation.
+    pub fn declare_possible_permission_check(&mut self, caller_id: u32, inode: InodeNumber) {
+        self.trace.scope = ReadScope::Tentative { caller_id, inode, step: None };
+    }
+
     /// Logs an operation whose writes are being applied.
     pub(crate) fn log_change(&mut self) {
-        let (state, Trace { uid, role, steps }) = (&*self.state, &mut self.trace);
+        let (state, Trace { uid, role, steps, .. }) = (&*self.state, &mut self.trace);
         if state.process.replay_gate.is_closed() {
             return;
         }
@@ -98,16 +136,30 @@ impl Operation<'_> {
 
     /// Logs an operation that has completed at the monotonic `time` without a change.
     pub(crate) fn log_answers(&mut self, time: Duration) {
-        let Trace { role, steps, .. } = &mut self.trace;
-        if *role != Role::Internal && !steps.is_empty() && self.state.needs_answer_log() {
-            // The reads of a failed operation that follow its discarded writes may differ in a replay, which is conservative.
-            let reads = steps.drain(..).filter(|step| !step.is_write());
-            self.state.handle_log_growth(self.state.items.open.log.add_answers(
-                reads,
-                time,
-                self.shared.settings(),
-            ));
+        let (state, Trace { role, scope, steps, .. }) = (&*self.state, &mut self.trace);
+        if *role == Role::Internal || steps.is_empty() || !state.needs_answer_log() {
+            return;
         }
+        let (log, settings) = (&state.items.open.log, self.shared.settings());
+        // The reads of a failed operation that follow its discarded writes may differ in a replay, which is conservative.
+        let (reads, position) = (steps.drain(..).filter(|step| !step.is_write()), log.get_position());
+        state.handle_log_growth(log.add_answers(reads, position, time, settings));
+        if let ReadScope::Tentative { caller_id, inode, step } = std::mem::take(scope) {
+            let answer = TentativeAnswer { inode, step, position, time };
+            state.handle_log_growth(log.add_tentative_answer(caller_id, answer, settings));
+        }
+    }
+}
+
+impl Client {
+    /// See [`Operation::declare_possible_permission_check`].
+    pub fn confirm_permission_check(&self, caller_id: u32, inode: InodeNumber) {
+        let state = self.shared.state.read();
+        state
+            .items
+            .iter_transactions()
+            .rev()
+            .any(|transaction| transaction.log.withdraw_answer(caller_id, inode));
     }
 }
 
@@ -128,7 +180,12 @@ impl State {
         if self.needs_answer_log() {
             let steps = [Step::EndCaching { inode, fingerprint }].into_iter();
             let (log, settings) = (&self.items.open.log, &self.environment.settings);
-            self.handle_log_growth(log.add_answers(steps, self.get_monotonic_time(), settings));
+            self.handle_log_growth(log.add_answers(
+                steps,
+                log.get_position(),
+                self.get_monotonic_time(),
+                settings,
+            ));
         }
     }
 }

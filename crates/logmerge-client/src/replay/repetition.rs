@@ -1,10 +1,13 @@
 //! Repeats the steps of one record, within one operation.
 
 use bytes::Bytes;
-use logmerge_format::{CHUNK_BYTES, EntryValue, Extent, FixedValue, InodeNumber, InodeValue, Key, KeyKind};
+use logmerge_format::{
+    CHUNK_BYTES, DirectoryTimeValue, EntryValue, Extent, FixedValue, InodeNumber, InodeValue, Key, KeyKind,
+};
 use logmerge_rpc::messages::LockMode;
-use logmerge_runtime::HashSet;
+use logmerge_runtime::{HashMap, HashSet};
 
+use super::log::Record;
 use super::steps::{Fingerprint, Step};
 use crate::keys::parse_item_key;
 use crate::{Blocked, Operation};
@@ -31,16 +34,54 @@ impl From<Blocked> for Conflict {
 #[derive(Default)]
 pub(super) struct Effects {
     pub is_destructive: bool,
-    pub created_keys: Vec<Key>,
+    created_keys: Vec<Key>,
+    keeps_logged_time: Vec<(InodeNumber, bool)>,
+    orphaned_inode: Option<InodeNumber>,
     /// Each with its new entry.
     pub moved_directories: Vec<(InodeNumber, Key)>,
     pub inodes_with_new_owner: Vec<InodeNumber>,
 }
 
+/// What the repetition of a record depends on, apart from the items.
+#[derive(Default)]
+pub(super) struct ReplayContext {
+    /// The items that did not exist before the replay.
+    created_keys: HashSet<Key>,
+    /// Those whose time any record writes. If another client has too, they have several writers, and no time is promised.
+    written_directories: HashSet<InodeNumber>,
+    /// Whether the logged times of a directory are later than the one that the replay has found.
+    keeps_logged_time: HashMap<InodeNumber, bool>,
+    /// The inodes that a record has deleted, and that another client has opened since.
+    orphaned_inodes: HashSet<InodeNumber>,
+}
+
+impl ReplayContext {
+    pub fn new(records: &[Record]) -> Self {
+        let written_directories =
+            records.iter().flat_map(|record| &record.steps).filter_map(|step| match step {
+                Step::TouchDirectory(directory, _) | Step::SetDirectoryMtime(directory, _) => {
+                    Some(*directory)
+                }
+                _ => None,
+            });
+        Self { written_directories: written_directories.collect(), ..Self::default() }
+    }
+
+    pub fn apply_effects(&mut self, effects: &mut Effects) {
+        self.created_keys.extend(effects.created_keys.drain(..));
+        self.keeps_logged_time.extend(effects.keeps_logged_time.drain(..));
+        self.orphaned_inodes.extend(effects.orphaned_inode);
+    }
+
+    /// Call it after another fence, during which other clients can have seen later times.
+    pub fn forget_directory_times(&mut self) {
+        self.keeps_logged_time.clear();
+    }
+}
+
 pub(super) struct Repetition<'a, 'b> {
     operation: &'a mut Operation<'b>,
-    /// The items that the replay has created, and the times of the directories that it has changed.
-    created_keys: &'a HashSet<Key>,
+    context: &'a ReplayContext,
     effects: Effects,
 }
 
@@ -48,16 +89,28 @@ impl<'a, 'b> Repetition<'a, 'b> {
     pub fn repeat_steps(
         operation: &'a mut Operation<'b>,
         steps: &[Step],
-        created_keys: &'a HashSet<Key>,
+        context: &'a ReplayContext,
     ) -> Result<Effects, Conflict> {
-        let mut repetition = Self { operation, created_keys, effects: Effects::default() };
+        let mut repetition = Self { operation, context, effects: Effects::default() };
         steps.iter().try_for_each(|step| repetition.repeat_step(step))?;
         Ok(repetition.effects)
     }
 
     fn repeat_step(&mut self, step: &Step) -> Result<(), Conflict> {
+        if let Some((inode, key)) = self.effects.orphaned_inode.zip(step.get_written_key())
+            && (parse_item_key(&key).inode == inode || key == Key::for_orphan(inode))
+        {
+            return Ok(());
+        }
         match *step {
             Step::Read { ref key, mode, fingerprint } => self.check_item(key, mode, fingerprint)?,
+            Step::ReadPermissions { inode, fingerprint } => {
+                let key = Key::for_inode(inode);
+                let value = self.operation.get(&key, LockMode::Shared)?;
+                if Fingerprint::for_file_permissions(&key, value.as_ref()) != Some(fingerprint) {
+                    return Err(build_conflict(&key, value.as_ref(), fingerprint));
+                }
+            }
             Step::EndCaching { inode, fingerprint } => {
                 self.check_item(&Key::for_inode(inode), LockMode::Shared, fingerprint)?
             }
@@ -70,10 +123,11 @@ impl<'a, 'b> Repetition<'a, 'b> {
             }
             Step::CheckClosed(inode) => {
                 if self.operation.is_open_elsewhere(inode)? {
-                    return Err(Conflict::ChangedRead(Some(Key::for_inode(inode))));
+                    self.store_orphan(inode)?;
                 }
             }
             Step::UnknownAnswer | Step::UnknownCachedAnswer => return Err(Conflict::ChangedRead(None)),
+            Step::AddUid(_) => {}
             Step::UseDeleteCredit => self.operation.use_delete_credit(),
             Step::Put(ref key, ref value) => {
                 self.inspect_put(key, value)?;
@@ -83,14 +137,15 @@ impl<'a, 'b> Repetition<'a, 'b> {
                 self.effects.is_destructive |= !self.is_created(key) && key.kind() != Some(KeyKind::Orphan);
                 self.operation.delete(key.clone())?
             }
-            // With a new time, since another client may have seen a later one than the original.
-            Step::TouchDirectory(directory) => {
-                self.effects.created_keys.push(Key::for_directory_time(directory));
-                self.operation.touch_directory(directory)?
+            Step::TouchDirectory(directory, time) => {
+                if !self.restore_directory_time(directory, time, LockMode::ConcurrentWrite)? {
+                    self.operation.touch_directory(directory)?
+                }
             }
-            Step::SetDirectoryMtime(directory, mtime) => {
-                self.effects.created_keys.push(Key::for_directory_time(directory));
-                self.operation.set_directory_mtime(directory, mtime)?
+            Step::SetDirectoryMtime(directory, time) => {
+                if !self.restore_directory_time(directory, time, LockMode::Exclusive)? {
+                    self.operation.set_directory_mtime(directory, time.mtime)?
+                }
             }
             Step::WriteChunk { ref key, offset, end_offset, ref contents } => {
                 self.splice_chunk(key, offset, Extent::Inline(contents.clone()), end_offset)?
@@ -105,27 +160,66 @@ impl<'a, 'b> Repetition<'a, 'b> {
     /// Whether the item, or the file of a chunk, did not exist before the replay.
     fn is_created(&self, key: &Key) -> bool {
         let key = key.to_lock_key();
-        self.created_keys.contains(&key) || self.effects.created_keys.contains(&key)
+        self.context.created_keys.contains(&key) || self.effects.created_keys.contains(&key)
+    }
+
+    /// Writes the logged `time`, unless the directory has had a later one. Returns whether it has.
+    fn restore_directory_time(
+        &mut self,
+        directory: InodeNumber,
+        time: DirectoryTimeValue,
+        mode: LockMode,
+    ) -> Result<bool, Blocked> {
+        let key = Key::for_directory_time(directory);
+        self.operation.lock_key(&key, mode)?;
+        let mut keeps_time = self.context.keeps_logged_time.get(&directory).copied();
+        if keeps_time.is_none() || mode == LockMode::Exclusive {
+            keeps_time = Some(
+                self.operation.get_directory_time(directory)?.is_none_or(|stored| stored.ctime < time.ctime),
+            );
+            self.effects.keeps_logged_time.extend(keeps_time.map(|keeps_time| (directory, keeps_time)));
+        }
+        if keeps_time == Some(true) {
+            self.operation.buffer_directory_time(key, time);
+        }
+        Ok(keeps_time == Some(true))
+    }
+
+    /// Removes the last link of `inode` instead of deleting it. The record's remaining writes of that inode are skipped.
+    fn store_orphan(&mut self, inode: InodeNumber) -> Result<(), Conflict> {
+        let key = Key::for_inode(inode);
+        let value =
+            self.operation.get(&key, LockMode::Exclusive)?.and_then(|bytes| InodeValue::decode(&bytes).ok());
+        let Some(value) = value.filter(|value| value.link_count == 1) else {
+            return Err(Conflict::ChangedRead(Some(key)));
+        };
+        self.effects.is_destructive |= !self.is_created(&key);
+        self.effects.orphaned_inode = Some(inode);
+        let ctime = self.operation.read_clock().into();
+        self.operation.put(key, InodeValue { link_count: 0, ctime, ..value }.encode())?;
+        Ok(self.operation.put(Key::for_orphan(inode), Bytes::new())?)
     }
 
     fn check_item(&mut self, key: &Key, mode: LockMode, expected: Fingerprint) -> Result<(), Conflict> {
+        let inode = parse_item_key(key).inode;
         let value = match key.kind() {
-            // The replay has given it another time. No time is promised for a directory with several writers.
-            Some(KeyKind::DirectoryTime) if self.is_created(key) => return Ok(()),
+            Some(KeyKind::DirectoryTime) if self.context.written_directories.contains(&inode) => {
+                return Ok(());
+            }
             Some(KeyKind::DirectoryTime) => {
-                self.operation.get_directory_time(parse_item_key(key).inode)?.map(|time| time.encode())
+                self.operation.get_directory_time(inode)?.map(|time| time.encode())
+            }
+            Some(KeyKind::Inode)
+                if expected == Fingerprint::ABSENT && self.context.orphaned_inodes.contains(&inode) =>
+            {
+                return Ok(());
             }
             _ => self.operation.get(key, mode)?,
         };
-        let is_deleted = |bytes: &Bytes| {
-            InodeValue::decode(bytes).is_ok_and(|inode| inode.flags & InodeValue::DELETION_PENDING != 0)
-        };
         if Fingerprint::for_item(key, value.as_ref()) == expected {
             Ok(())
-        } else if expected.is_of_orphan() && value.as_ref().is_none_or(is_deleted) {
-            Err(Conflict::SweptFile(parse_item_key(key).inode))
         } else {
-            Err(Conflict::ChangedRead(Some(key.clone())))
+            Err(build_conflict(key, value.as_ref(), expected))
         }
     }
 
@@ -176,15 +270,29 @@ impl<'a, 'b> Repetition<'a, 'b> {
     }
 }
 
+/// For an item whose `value` is not the `expected` one.
+fn build_conflict(key: &Key, value: Option<&Bytes>, expected: Fingerprint) -> Conflict {
+    let is_deleted = |bytes: &Bytes| {
+        InodeValue::decode(bytes).is_ok_and(|inode| inode.flags & InodeValue::DELETION_PENDING != 0)
+    };
+    if expected.is_of_orphan() && value.is_none_or(is_deleted) {
+        Conflict::SweptFile(parse_item_key(key).inode)
+    } else {
+        Conflict::ChangedRead(Some(key.clone()))
+    }
+}
+
 /// Adds the locks and items of `step` to those that a blocked operation obtains.
 pub(super) fn declare_step(operation: &mut Operation<'_>, step: &Step) {
     match step {
         Step::Read { key, mode, .. } if key.kind() != Some(KeyKind::DirectoryTime) => {
             operation.declare_read(key, *mode)
         }
-        Step::EndCaching { inode, .. } => operation.declare_read(&Key::for_inode(*inode), LockMode::Shared),
+        Step::EndCaching { inode, .. } | Step::ReadPermissions { inode, .. } => {
+            operation.declare_read(&Key::for_inode(*inode), LockMode::Shared)
+        }
         Step::Put(key, _) | Step::WriteChunk { key, .. } => operation.declare_read(key, LockMode::Exclusive),
-        Step::TouchDirectory(directory) => {
+        Step::TouchDirectory(directory, _) => {
             operation.declare_lock(&Key::for_directory_time(*directory), LockMode::ConcurrentWrite)
         }
         _ => {}

@@ -1,9 +1,12 @@
 //! The logged form of an operation's reads and writes.
 
 use bytes::Bytes;
-use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key, KeyKind, KeyRange, Timestamp};
+use logmerge_format::{DirectoryTimeValue, FixedValue, InodeNumber, InodeValue, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+/// `st_mode >> 12`.
+const REGULAR_FILE_TYPE: u32 = 8;
 
 /// A 63-bit hash of what a read returned. The remaining bit marks an inode without links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,6 +20,16 @@ impl Fingerprint {
         let is_orphan = key.kind() == Some(KeyKind::Inode)
             && InodeValue::decode(value).is_ok_and(|inode| inode.link_count == 0);
         Self(xxh3_64(value) << 1 | u64::from(is_orphan))
+    }
+
+    /// Omits what a write changes. Returns `None` unless the item is the inode of a regular file.
+    pub(super) fn for_file_permissions(key: &Key, value: Option<&Bytes>) -> Option<Self> {
+        let value = value.filter(|_| key.kind() == Some(KeyKind::Inode))?;
+        let InodeValue { mode, uid, gid, link_count, flags, .. } = InodeValue::decode(value).ok()?;
+        let fields =
+            [mode, uid, gid, link_count, flags & !InodeValue::HAS_ONLY_INLINE_DATA].map(u32::to_le_bytes);
+        (mode >> 12 == REGULAR_FILE_TYPE)
+            .then(|| Self(xxh3_64(fields.as_flattened()) << 1 | u64::from(link_count == 0)))
     }
 
     pub(super) fn for_items(items: &[(Key, Bytes)]) -> Self {
@@ -41,8 +54,6 @@ pub(super) enum Role {
     Internal,
     /// It writes the data at the new end of the file.
     Append,
-    /// Like `Call`. It also stops there after any lost file lock, since every uid that maps the file can have modified the pages.
-    Writeback,
 }
 
 #[derive(PartialEq)]
@@ -63,6 +74,11 @@ pub(crate) enum Step {
         mode: LockMode,
         fingerprint: Fingerprint,
     },
+    /// With [`Fingerprint::for_file_permissions`].
+    ReadPermissions {
+        inode: InodeNumber,
+        fingerprint: Fingerprint,
+    },
     Scan(Box<Scan>),
     /// No other client had the inode open.
     CheckClosed(InodeNumber),
@@ -75,11 +91,13 @@ pub(crate) enum Step {
     UnknownAnswer,
     /// Like `UnknownAnswer`, for an `EndCaching`.
     UnknownCachedAnswer,
+    /// A further uid whose change the operation may contain.
+    AddUid(u32),
     UseDeleteCredit,
     Put(Key, Bytes),
     Delete(Key),
-    TouchDirectory(InodeNumber),
-    SetDirectoryMtime(InodeNumber, Timestamp),
+    TouchDirectory(InodeNumber, DirectoryTimeValue),
+    SetDirectoryMtime(InodeNumber, DirectoryTimeValue),
     WriteChunk {
         key: Key,
         offset: u32,
@@ -101,7 +119,7 @@ impl Step {
             self,
             Put(..)
                 | Delete(_)
-                | TouchDirectory(_)
+                | TouchDirectory(..)
                 | SetDirectoryMtime(..)
                 | WriteChunk { .. }
                 | ZeroChunk { .. }
@@ -114,7 +132,7 @@ impl Step {
             | Self::Delete(key)
             | Self::WriteChunk { key, .. }
             | Self::ZeroChunk { key, .. } => Some(key.clone()),
-            Self::TouchDirectory(directory) | Self::SetDirectoryMtime(directory, _) => {
+            Self::TouchDirectory(directory, _) | Self::SetDirectoryMtime(directory, _) => {
                 Some(Key::for_directory_time(*directory))
             }
             _ => None,
@@ -125,7 +143,9 @@ impl Step {
     pub(super) fn get_answer_hash(&self) -> u64 {
         match self {
             Self::Read { key, fingerprint: Fingerprint::ABSENT, .. } => xxh3_64(key.as_bytes()),
-            Self::Read { fingerprint, .. } | Self::EndCaching { fingerprint, .. } => fingerprint.0 >> 1,
+            Self::Read { fingerprint, .. }
+            | Self::ReadPermissions { fingerprint, .. }
+            | Self::EndCaching { fingerprint, .. } => fingerprint.0 >> 1,
             Self::Scan(scan) => scan.fingerprint.0 >> 1,
             _ => 0,
         }

@@ -455,16 +455,71 @@ async fn answers_that_overflow_the_log_count_as_changed_and_repeated_ones_take_n
 }
 
 #[tokio::test(start_paused = true)]
-async fn time_of_a_directory_is_an_answer_unless_it_was_only_walked() {
-    for is_walk in [false, true] {
+async fn size_and_times_are_answers_unless_only_a_permission_check_has_read_them() {
+    for (path, has_stat) in
+        [("directory", false), ("directory", true), ("directory/file", false), ("directory/file", true)]
+    {
         let fixture @ Fixture { local, remote, .. } = &Fixture::start(&[("directory/file", "")]).await;
-        let directory = local.metadata("directory").await.unwrap().inode;
+        let attributes = local.metadata(path).await.unwrap();
         local.write("output", "data").await.unwrap();
-        local.get_attributes_for_walk(directory, !is_walk).await.unwrap();
+        for _ in 0..1 + u32::from(has_stat) {
+            assert!(local.get_attributes_for_walk(attributes.inode, false).await.unwrap().1);
+        }
+        if attributes.file_type == FileType::Directory {
+            local.lookup_for_walk(attributes.inode, "file".as_ref(), false).await.unwrap();
+        } else {
+            local.open(attributes.inode).await.unwrap();
+        }
         fixture.fence_local().await;
         remote.write("directory/new", "").await.unwrap();
-        assert_eq!(fixture.rejoin().await.is_empty(), is_walk);
+        remote.write("directory/file", "new").await.unwrap();
+        assert_eq!(fixture.rejoin().await, &CHANGED_ANSWER[..usize::from(has_stat)], "path={path}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn directory_keeps_its_time_unless_another_node_has_given_it_a_later_one() {
+    let fixture @ Fixture { local, remote, .. } =
+        &Fixture::start(&[("private/file", ""), ("shared/file", "")]).await;
+    for path in ["private/first", "private/second", "shared/local"] {
+        local.write(path, "").await.unwrap();
+    }
+    let private = local.metadata("private").await.unwrap();
+    fixture.fence_local().await;
+    remote.write("shared/remote", "").await.unwrap();
+    let shared = remote.metadata("shared").await.unwrap();
+    assert_eq!(fixture.rejoin().await, []);
+    assert_eq!(remote.metadata("private").await.unwrap(), private);
+    assert!(remote.metadata("shared").await.unwrap().mtime > shared.mtime);
+}
+
+#[tokio::test(start_paused = true)]
+async fn removal_of_a_file_that_another_node_has_opened_leaves_an_orphan() {
+    let contents = "o".repeat(200_000);
+    let files = [("replaced", &contents[..]), ("directory/file", "old")];
+    let fixture @ Fixture { cluster, local, remote, .. } = &Fixture::start(&files).await;
+    let old_inode = local.resolve_path("replaced").await.unwrap();
+    local.write("temporary", "new").await.unwrap();
+    local.rename_path("temporary", "replaced").await.unwrap();
+    local.remove_file("directory/file").await.unwrap();
+    local.remove_dir("directory").await.unwrap();
+    assert_eq!(get_errno(local.get_attributes(old_inode).await), libc::ESTALE);
+    fixture.fence_local().await;
+    let (replaced, removed) =
+        (remote.open_path("replaced").await.unwrap(), remote.open_path("directory/file").await.unwrap());
+    let pin = remote.pin_inode(remote.resolve_path("directory").await.unwrap()).await.unwrap();
+    assert_eq!(fixture.rejoin().await, []);
+    assert_eq!(fixture.read_remote("replaced").await.unwrap(), "new");
+    assert!(replaced.read_at(0, 300_000).await.unwrap() == contents);
+    assert_eq!(removed.read_at(0, 9).await.unwrap(), "old");
+    assert_eq!(remote.get_attributes(pin.inode()).await.unwrap().link_count, 0);
+
+    drop((replaced, removed, pin));
+    for path in ["replaced", "held"] {
+        remote.remove_file(path).await.unwrap();
+    }
+    sleep(cluster.config().settings.lease * 2).await;
+    assert_empty(cluster, &[local, remote]).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -39,7 +39,7 @@ impl KernelNames {
             return Ok((fuser::FileHandle(0), FopenFlags::FOPEN_KEEP_CACHE | FopenFlags::FOPEN_NOFLUSH));
         }
         let file = caller.open(inode).await?;
-        let attributes = caller.get_attributes(inode).await?;
+        let attributes = caller.get_attributes_for_open(inode).await?;
         self.attributes.prepare_open_reply(caller.caller().id, attributes).await;
         self.attributes.recheck_access(caller, inode, to_access_mask(flags)).await?;
         let mut reply = self.files.open_file(caller, file, &attributes, flags).await?;

@@ -400,8 +400,11 @@ impl SoftState {
             let lease = client.lease.lock();
             lease.get_age(now) > lease.duration / 2
         };
-        let awaits_silent_client =
-            background_awaited_clients.keys().filter_map(|id| self.clients.get(id)).any(is_silent);
+        let awaits_silent_client = background_awaited_clients
+            .keys()
+            .chain(awaited_clients.keys())
+            .filter_map(|id| self.clients.get(id))
+            .any(is_silent);
         if self.sweeps.is_paused(now) || awaits_silent_client {
             self.admission.record_blocked_deletion(now);
         } else if self.sweeps.is_due(now) && self.unreported_ids.is_empty() {
