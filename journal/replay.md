@@ -49,7 +49,8 @@ A model that tested real mounts then found these:
 - **A remote `open` of the old file**, which is what causes the fence, dropped a rename over it and all later work. The deletion is now repeated as an orphan.
 - **The lookup and open of `echo >> log`** counted as reads of its size. They now count only for permissions.
 - **Any uid's lost lock** dropped the modified pages of all. Only those that this uid can have modified are now dropped.
-- **A sweep on a mount that was itself cut off** continued after its rejoin. The half lease now covers every wait of an orphan.
+- **A sweep on a mount that was itself cut off** continued after its rejoin. The half lease now covers every wait of an orphan. That still lost files in 2 of 8 rounds,
+  since a request for a sweep can wait in the network until the cut ends. A client whose lease has expired now ignores it.
 
 ## Measurements
 

@@ -174,6 +174,8 @@ impl State {
             }
             ServerMessage::Credit { kind, result } => self.credit.apply_reply(kind, result),
             ServerMessage::RevokeCredit => self.return_all_credit(),
+            // The request may have been delayed past a fence of other clients, after which the leader pauses the sweeps.
+            ServerMessage::SweepOrphans if self.get_monotonic_time() >= self.process.lease.expiry() => {}
             ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
 
             ServerMessage::ShardMap(map) => self.set_shard_map(map),
