@@ -1,7 +1,7 @@
 # Audit of replays and refusals
 
 The tester, a model, wrote none of the system. It tested 90e467de and a76e1342 through real mounts, in network namespaces on one 32-core host with Linux 7.3 and a load average of 60 to 190.
-Its recorder and checkers were throwaway Python scripts that share no code with `logmerge faults`. The figures precede every fix of these findings.
+Its recorder and checkers were throwaway Python scripts that share no code with `logmerge faults`. All figures but those of the [retest](#retest) precede the fixes.
 
 ## Findings
 
@@ -59,6 +59,13 @@ Every `fsck` passed. After a cut of 15 s, the mounts answered again within 1.4 s
 
 **The target of no lost operation and no failed call after a 15 s cut was missed.** In the first row, 9 of 74 fences failed a program (findings 3, 5 and 6), and one lost operations.
 That is a lower bound, since a program stopped at its first failure. A clean replay is thus no proof that programs noticed nothing.
+
+## Retest
+
+On a build from just before 39d5b9b6, the six scenarios and all 16 kinds of flag passed. No call failed in 15 fences with a lease of 10 s, or in 30 with 4 s and failovers.
+
+That commit fixes finding 1 by comparing each directory time that `stat` has returned, which widens finding 6. After `git add`, `realpath` or bash's `cd`, another node's unrelated create in an
+ancestor made the replay unclean, and the uid was refused. All three cases had been clean. The loaded runs seldom change an ancestor, so they do not measure how often this happens.
 
 ## Not covered
 
