@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use fuser::{Config, Session, SessionACL};
 use futures::FutureExt;
 use logmerge_fs::{Directory, FileSystem, InodeNumber, TEMPORARY_DIRECTORY};
 use rustix::mount::UnmountFlags;
@@ -18,7 +17,6 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::dispatch::{Adapter, MountState};
 use crate::linux::core_dumps::disable_core_dumps;
 use crate::linux::notifications::is_connected;
 use crate::linux::own_executable::filter_loader_variables;
@@ -27,12 +25,18 @@ use crate::linux::request_buffer::REQUEST_BUFFER_BYTES;
 use crate::options::MountOptions;
 use crate::own_mount::call_without_descriptors;
 use crate::own_mount::mount_paths::get_mount_id;
-use crate::session::block_mount::{attach_mount, mount_on_loop_device};
+use crate::port::LinuxPort;
+use crate::requests::RequestHandler;
+use crate::session::block_mount::attach_mount;
+use crate::session::device_commits::DeviceCommits;
 use crate::session::requirements::check_mount_requirements;
+use logmerge_adapter::{AdapterOptions, DirectoryLocations, MountState};
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
     state: Arc<MountState>,
+    port: Arc<LinuxPort>,
+    device_commits: Arc<DeviceCommits>,
     /// The mount id and the FUSE device. `None` once an unmount has started.
     attachment: Option<(u64, OwnedFd)>,
     session_result: oneshot::Receiver<io::Result<()>>,
@@ -65,32 +69,47 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         None => None,
     };
     let root = subdirectory.as_ref().map_or(InodeNumber::ROOT, Directory::inode);
-    let state = Arc::new(MountState::new(file_system.clone(), root, mount_point.clone(), options.clone())?);
-    let (session_state, path) = (state.clone(), mount_point.clone());
+    let (locations, device_commits) = (DirectoryLocations::default(), Arc::<DeviceCommits>::default());
+    let port = Arc::new(LinuxPort::new(
+        file_system.environment(),
+        root,
+        mount_point.clone(),
+        options.clone(),
+        locations.clone(),
+    )?);
+    let adapter_options = AdapterOptions {
+        is_read_only: options.read_only,
+        has_local_locks: options.local_posix_locks,
+        is_legacy_kernel: options.legacy_kernel,
+    };
+    let state = Arc::new(MountState::new(file_system.clone(), port.clone(), locations, adapter_options));
+    let (handler, path) =
+        (RequestHandler::new(state.clone(), port.clone(), device_commits.clone()), mount_point.clone());
     let start_session = move || {
         filter_loader_variables(&path);
-        let session = start_session(&session_state).map_err(|error| describe_mount_error(error, &path))?;
+        let session = handler.start_session().map_err(|error| describe_mount_error(error, &path))?;
         io::Result::Ok((session, Vec::with_capacity(REQUEST_BUFFER_BYTES)))
     };
     let ((session, detached_mount), handshake_memory) = tokio::task::spawn_blocking(start_session).await??;
     let root_path = PathBuf::from(format!("/proc/self/fd/{}", detached_mount.as_raw_fd()));
     disable_core_dumps();
-    state.own_mount.read_device_number(&root_path)?;
-    state.files.set_reply_device(session.as_fd().try_clone_to_owned()?);
-    state.threads.set_device(session.as_fd().try_clone_to_owned()?);
+    port.own_mount.read_device_number(&root_path)?;
+    let reply_device = session.as_fd().try_clone_to_owned()?;
+    port.reply_device.get_or_init(|| reply_device);
+    port.threads.set_device(session.as_fd().try_clone_to_owned()?);
     let files = state.files.clone();
-    let lease_task = state.watchdog.publish_lease(file_system.clone(), move || {
+    let lease_task = port.watchdog.publish_lease(file_system.clone(), move || {
         let files = files.clone();
         AbortOnDropHandle::new(tokio::spawn(async move { files.caches.restore_writable_files().await }))
     })?;
     let describe_watchdog_error =
         |error: io::Error| io::Error::new(error.kind(), format!("start watchdog failed: {error}"));
-    let watchdog_command = state
+    let watchdog_command = port
         .watchdog
-        .prepare_command(session.as_fd(), &root_path, state.device_commits.backing_device.get().copied())
+        .prepare_command(session.as_fd(), &root_path, device_commits.backing_device.get().copied())
         .map_err(describe_watchdog_error)?;
     if !options.legacy_kernel {
-        state.directories.pruner.enable_pruning(session.notifier());
+        port.enable_pruning(session.notifier());
     }
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
 
@@ -98,15 +117,15 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
     // No program can find the mount busy with this walk.
-    state.own_mount.cache_alias_directory_at(root_path).await;
-    let device_commits = state.device_commits.clone();
+    port.own_mount.cache_alias_directory_at(root_path).await;
+    let attached_commits = device_commits.clone();
     let attach = move || {
-        device_commits.start();
+        attached_commits.start();
         attach_mount(ManuallyDrop::into_inner(detached_mount), &mount_point)
             .map_err(|error| describe_mount_error(error, &mount_point))
     };
     tokio::task::spawn_blocking(attach).await??;
-    state.watchdog.start_process(watchdog_command).map_err(describe_watchdog_error)?;
+    port.watchdog.start_process(watchdog_command).map_err(describe_watchdog_error)?;
     let fifo_state = state.clone();
     Ok(Mount {
         _subdirectory: subdirectory,
@@ -117,6 +136,8 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
             fifo_state.names.release_unused_fifos(&file_system).await
         })),
         state,
+        port,
+        device_commits,
         attachment,
         session_result,
         _lease_task: lease_task,
@@ -133,15 +154,6 @@ fn describe_mount_error(error: io::Error, mount_point: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={mount_point:?})"))
 }
 
-/// Blocks until the handshake has finished. Also returns the mount, which is not attached yet.
-fn start_session(state: &Arc<MountState>) -> io::Result<(Session<Adapter>, ManuallyDrop<OwnedFd>)> {
-    let mut config = Config::default();
-    config.n_threads = Some(state.options.get_thread_count()?);
-    let (device, detached_mount) =
-        mount_on_loop_device(state.options.read_only, |directory| state.attach_device(directory))?;
-    Ok((Session::from_fd(Adapter::new(state.clone()), device, SessionACL::All, config)?, detached_mount))
-}
-
 impl Mount {
     /// Waits for an external unmount, or unmounts when `shutdown` completes. Then commits and closes the client.
     /// Processes that still have files open after a shutdown get `ENOTCONN`.
@@ -152,14 +164,13 @@ impl Mount {
         shutdown: impl Future<Output = ()>,
         commit_timeout: Duration,
     ) -> io::Result<()> {
-        let state = self.state.clone();
-        let shutdown = state.watchdog.failure.run_until_cancelled(shutdown).shared();
+        let (state, port, device_commits) =
+            (self.state.clone(), self.port.clone(), self.device_commits.clone());
+        let shutdown = port.watchdog.failure.run_until_cancelled(shutdown).shared();
         let device_failure = async {
-            state.device_commits.failure.cancelled().await;
+            device_commits.failure.cancelled().await;
             // The end of the session also ends the device.
-            if state.device_commits.session_end.is_cancelled()
-                || !is_connected(state.watchdog.device().as_fd())
-            {
+            if device_commits.session_end.is_cancelled() || !is_connected(port.watchdog.device().as_fd()) {
                 std::future::pending().await
             }
         };
@@ -180,7 +191,7 @@ impl Mount {
         state.is_closing.store(true, Ordering::SeqCst);
         let invalidation_result = state.commits.invalidate_open_files(deadline.clone()).await;
         let close_result = state.commits.close_client(deadline).await;
-        let device_commits = state.device_commits.clone();
+
         let _ = timeout(lease, tokio::task::spawn_blocking(move || device_commits.stop())).await;
         match (close_result, state.commits.describe_losses()) {
             (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),
@@ -194,12 +205,12 @@ impl Mount {
     /// Returns a call that blocks. It has no effect if this mount is covered or detached: the connection outlasts
     /// an external unmount while a bind mount or another mount namespace has the file system.
     fn prepare_unmount(&mut self) -> impl FnOnce() -> io::Result<()> + use<> {
-        let (attachment, state) = (self.attachment.take(), self.state.clone());
+        let (attachment, port) = (self.attachment.take(), self.port.clone());
         move || {
             let Some((mount_id, device)) = attachment else { return Ok(()) };
             // The kernel reuses mount ids too.
             let mount_point =
-                state.own_mount.find_mount_point(mount_id).filter(|_| is_connected(device.as_fd()));
+                port.own_mount.find_mount_point(mount_id).filter(|_| is_connected(device.as_fd()));
             let Some(path) = mount_point else { return Ok(()) };
             call_without_descriptors(move || Ok(rustix::mount::unmount(&path, UnmountFlags::DETACH)?))
                 .unwrap_or_else(|| Err(io::Error::other("the thread for the unmount failed")))

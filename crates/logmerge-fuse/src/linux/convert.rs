@@ -2,17 +2,14 @@
 
 use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
-use fuser::{FileAttr, Generation, INodeNo, LockType, Mode, OpenAccMode, OpenFlags, SetAttr, TimeOrNow};
+use fuser::{FileAttr, INodeNo, LockType, Mode, SetAttr, TimeOrNow};
+use logmerge_adapter::port::FileHandle;
 use logmerge_fs::{
     AttributeChanges, Attributes, CHUNK_BYTES, CreateOptions, FileLock, FileType, InodeNumber, LockOwner,
     Owner, TimeChange, Timestamp,
 };
 
 pub const PAGE_BYTES: u32 = 4096;
-/// Inode numbers are never reused (I6).
-pub const GENERATION: Generation = Generation(0);
-/// The kernel's flag for the open of `execve`.
-pub const FMODE_EXEC: i32 = 0x20;
 const SECTOR_BYTES: u64 = 512;
 const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
@@ -97,14 +94,8 @@ pub fn to_attribute_changes(changes: SetAttr, clear_setid: bool) -> AttributeCha
     }
 }
 
-/// The union of `R_OK`, `W_OK` and `X_OK` that an open needs.
-pub fn to_access_mask(flags: OpenFlags) -> i32 {
-    if flags.0 & FMODE_EXEC != 0 {
-        return libc::X_OK;
-    }
-    let reads = flags.acc_mode() != OpenAccMode::O_WRONLY;
-    let writes = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
-    i32::from(reads) * libc::R_OK + i32::from(writes) * libc::W_OK
+pub fn from_fuse_handle(handle: fuser::FileHandle) -> FileHandle {
+    FileHandle(handle.0)
 }
 
 pub fn to_owner(owner: fuser::Owner) -> Owner {

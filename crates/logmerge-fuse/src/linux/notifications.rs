@@ -4,20 +4,17 @@ use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
-use std::time::Duration;
 
 use logmerge_fs::InodeNumber;
 
 use crate::linux::blocking::spawn_unqueued;
 use crate::linux::process::{Sleep, identify_sleep};
+use logmerge_adapter::port::POLL_INTERVAL;
 
 const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
 const FUSE_NOTIFY_STORE: u32 = 4;
-pub const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// Consecutive polls that must find a thread in one uninterruptible sleep, unless that is known to be for a page.
 const BLOCKED_POLL_COUNT: u32 = 20;
-/// A size that stands for any size, so that every access sends a request. Its low 32 bits are 0.
-pub const UNBOUNDED_BYTES: u64 = (1 << 63) - (1 << 48);
 
 /// Until this returns `false`, no other file system can have the mount's device number.
 pub fn is_connected(device: BorrowedFd<'_>) -> bool {
@@ -59,19 +56,13 @@ pub fn drop_pages(device: BorrowedFd<'_>, inode: InodeNumber, offset: u64, lengt
     send_notification(device, FUSE_NOTIFY_INVAL_INODE, [inode.0, offset, length].map(u64::to_ne_bytes), 0);
 }
 
-/// The kernel then also discards the attributes in the replies to earlier LOOKUP and GETATTR requests.
-pub fn invalidate_attributes(device: BorrowedFd<'_>, inode: InodeNumber) {
-    try_invalidate_attributes(device, inode);
-}
-
-/// Like [`invalidate_attributes`]. Returns whether the kernel has the inode.
-pub fn try_invalidate_attributes(device: BorrowedFd<'_>, inode: InodeNumber) -> bool {
+/// Returns whether the kernel has the inode.
+pub fn invalidate_attributes(device: BorrowedFd<'_>, inode: InodeNumber) -> bool {
     // A negative offset drops no page.
     send_notification(device, FUSE_NOTIFY_INVAL_INODE, [inode.0, u64::MAX, 0].map(u64::to_ne_bytes), 0)
 }
 
-/// Makes the kernel's size at least `size_bytes`, which must not be 0, and makes the kernel discard the attributes of
-/// every reply that it has not applied. Afterward, waits while the last page is locked.
+/// See [`logmerge_adapter::port::Notifier::raise_size`].
 pub fn raise_size(device: BorrowedFd<'_>, inode: InodeNumber, size_bytes: u64) {
     invalidate_attributes(device, inode);
     // A store of no bytes leaves the size alone. The kernel sets the size before it copies the byte, so the failed copy
@@ -103,8 +94,6 @@ impl BlockingDetector {
 /// Calls `notify` on another thread. Returns when it has finished or waits for a page, which may be locked by a request that
 /// waits for the caller.
 pub async fn run_until_blocked(notify: impl FnOnce() + Send + 'static) {
-    // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
-    tokio::task::yield_now().await;
     let (thread_id, mut detector) = (Arc::new(AtomicU32::new(0)), BlockingDetector::default());
     let published_id = thread_id.clone();
     let mut task = spawn_unqueued(move || {

@@ -9,8 +9,12 @@
 //!
 //! See `journal/permission-refresh.md`.
 
+mod dentry_moves;
+pub mod dentry_paths;
+pub mod inode_calls;
 pub mod mount_paths;
 mod page_eviction;
+pub mod tlb_barrier;
 
 use std::ffi::OsStr;
 use std::hash::{BuildHasher, RandomState};
@@ -18,48 +22,37 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, LazyLock, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use fuser::{INodeNo, ReplyEntry};
-use logmerge_fs::{Attributes, FileType, InodeNumber, MAX_NAME_BYTES, Timestamp};
+use logmerge_fs::{FileType, InodeNumber, MAX_NAME_BYTES};
 use logmerge_runtime::HashMap;
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, Statx, StatxFlags};
+use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use tokio::runtime::Handle;
 
-use crate::directories::dentry_paths::enter_root;
 use crate::linux::blocking::spawn_unqueued;
-use crate::linux::convert::{GENERATION, from_node_id, to_fuse_attributes};
-use crate::sharded::Sharded;
+use crate::linux::convert::{from_node_id, to_fuse_attributes};
+use crate::own_mount::dentry_paths::enter_root;
+use logmerge_adapter::DirectoryLocations;
+use logmerge_adapter::port::{ALIAS_DIRECTORY, GENERATION, InodeUse, build_placeholder_attributes};
+use logmerge_adapter::sharded::Sharded;
 
-/// The root is the only inode of its group.
-pub const ALIAS_DIRECTORY: InodeNumber = InodeNumber(2);
 /// Too long to be the name of a file. Random, because the kernel shows the cached dentry to any caller that names it.
 static ALIAS_DIRECTORY_NAME: LazyLock<String> =
     LazyLock::new(|| format!("{:@<1$x}", RandomState::new().hash_one(()), MAX_NAME_BYTES + 1));
 const ALIAS_DIRECTORY_TTL: Duration = Duration::from_secs(u32::MAX as u64);
-
-#[derive(Clone, Copy)]
-pub struct InodeUse {
-    /// The inode that the thread's alias names.
-    pub inode: InodeNumber,
-    /// Whether the kernel is to apply the attributes in the replies to the thread.
-    pub is_refresh: bool,
-}
-
-/// Returns the path from one directory to another in the kernel's cache.
-pub type CachedPaths = Box<dyn Fn(InodeNumber, InodeNumber) -> Option<PathBuf> + Send + Sync>;
 
 pub struct OwnMount {
     mount_point: PathBuf,
     root: InodeNumber,
     device: OnceLock<(u32, u32)>,
     /// The threads in [`Self::run_own_thread`].
-    threads: Sharded<HashMap<u32, Option<InodeUse>>>,
+    pub threads: Sharded<HashMap<u32, Option<InodeUse>>>,
     /// Shared by the walks of [`Self::cache_alias_directory`], which make the mount busy.
     alias_walk_lock: Arc<tokio::sync::RwLock<()>>,
-    get_cached_path: CachedPaths,
-    lease: Duration,
+    locations: DirectoryLocations,
+    pub lease: Duration,
     runtime: Handle,
 }
 
@@ -80,11 +73,6 @@ pub fn identify_file(directory: impl AsFd, path: impl AsRef<Path>) -> Option<((u
     let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
     let status = rustix::fs::statx(directory, path.as_ref(), flags, StatxFlags::INO).ok()?;
     Some(((status.stx_dev_major, status.stx_dev_minor), InodeNumber(status.stx_ino)))
-}
-
-/// `sync_flag` chooses between a request and the kernel's copy.
-pub fn read_status(descriptor: BorrowedFd<'_>, sync_flag: AtFlags, fields: StatxFlags) -> io::Result<Statx> {
-    Ok(rustix::fs::statx(descriptor, "", AtFlags::EMPTY_PATH | sync_flag, fields)?)
 }
 
 /// Runs `system_calls`, which access this process's own mount and use no inherited descriptor, on a new thread. The thread
@@ -109,27 +97,9 @@ pub fn call_without_descriptors<T: Send + 'static>(
     std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()?
 }
 
-pub fn build_placeholder_attributes(inode: InodeNumber, file_type: FileType, permissions: u32) -> Attributes {
-    let time = Timestamp { seconds: 0, nanoseconds: 0 };
-    Attributes {
-        inode,
-        file_type,
-        permissions,
-        uid: 0,
-        gid: 0,
-        link_count: 1,
-        size_bytes: 0,
-        allocated_bytes: 0,
-        device: 0,
-        atime: time,
-        mtime: time,
-        ctime: time,
-    }
-}
-
 pub fn send_alias_directory(reply: ReplyEntry) {
     let attributes = build_placeholder_attributes(ALIAS_DIRECTORY, FileType::Directory, libc::S_IXUSR);
-    reply.entry(&ALIAS_DIRECTORY_TTL, &to_fuse_attributes(&attributes), GENERATION);
+    reply.entry(&ALIAS_DIRECTORY_TTL, &to_fuse_attributes(&attributes), fuser::Generation(GENERATION));
 }
 
 impl OwnMount {
@@ -137,7 +107,7 @@ impl OwnMount {
         mount_point: PathBuf,
         root: InodeNumber,
         lease: Duration,
-        get_cached_path: CachedPaths,
+        locations: DirectoryLocations,
     ) -> Self {
         let (device, threads, alias_walk_lock) = Default::default();
         Self {
@@ -146,7 +116,7 @@ impl OwnMount {
             device,
             threads,
             alias_walk_lock,
-            get_cached_path,
+            locations,
             lease,
             runtime: Handle::current(),
         }
@@ -164,7 +134,6 @@ impl OwnMount {
         Ok(())
     }
 
-    /// The path of `directory` below the original mount point, according to the kernel's dentries.
     pub fn find_directory_path(&self, directory: InodeNumber) -> Option<PathBuf> {
         self.extend_path(&(self.mount_point.clone(), self.root), directory)
     }
@@ -177,16 +146,6 @@ impl OwnMount {
     pub fn register_child(&self, process_id: u32, usage: InodeUse) -> ChildRegistration<'_> {
         self.threads.lock_shard(process_id).insert(process_id, Some(usage));
         ChildRegistration { own_mount: self, process_id }
-    }
-
-    pub fn get_use(&self, thread_id: u32) -> Option<InodeUse> {
-        *self.threads.lock_shard(thread_id).get(&thread_id)?
-    }
-
-    pub fn is_refreshing(&self, inode: InodeNumber) -> bool {
-        self.threads
-            .iter_shards()
-            .any(|shard| shard.values().flatten().any(|usage| usage.inode == inode && usage.is_refresh))
     }
 
     /// Returns the inode at `path`, if it belongs to this mount.
@@ -209,7 +168,7 @@ impl OwnMount {
 
     /// Extends one of [`Self::list_start_paths`] by the cached names that lead to `target`.
     fn extend_path(&self, (path, start): &(PathBuf, InodeNumber), target: InodeNumber) -> Option<PathBuf> {
-        Some(path.iter().chain(&(self.get_cached_path)(*start, target)?).collect())
+        Some(path.iter().chain(&self.locations.get_relative_path(*start, target)?).collect())
     }
 
     /// Returns an `O_PATH` descriptor if `path` leads to `inode`.
@@ -339,17 +298,5 @@ impl OwnMount {
             .ok_or_else(|| {
                 io::Error::other(format!("no path reaches the inode (inode={inode}, caller_id={caller_id})"))
             })
-    }
-
-    /// Calls `refresh` with a descriptor of `inode` and a deadline, a quarter of the lease from now. Waits at most until then.
-    pub async fn refresh_kernel_inode(
-        self: &Arc<Self>,
-        inode: InodeNumber,
-        caller_id: u32,
-        refresh: fn(BorrowedFd<'_>, Instant) -> io::Result<()>,
-    ) -> io::Result<()> {
-        let (usage, deadline) = (InodeUse { inode, is_refresh: true }, Instant::now() + self.lease / 4);
-        let thread = self.use_kernel_inode(usage, caller_id, move |descriptor| refresh(descriptor, deadline));
-        tokio::time::timeout_at(deadline.into(), thread).await?
     }
 }

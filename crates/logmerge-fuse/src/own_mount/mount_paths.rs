@@ -16,7 +16,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 
 use super::{OwnMount, call_without_descriptors};
-use crate::directories::dentry_paths::unshare_working_directory;
+use crate::own_mount::dentry_paths::unshare_working_directory;
 
 pub fn list_paths(directory: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     directory.read_dir().into_iter().flatten().map_while(Result::ok).map(|entry| entry.path())

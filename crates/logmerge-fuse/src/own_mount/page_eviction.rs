@@ -15,7 +15,7 @@ use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::OwnMount;
 use super::mount_paths::list_paths;
-use crate::linux::notifications::UNBOUNDED_BYTES;
+use logmerge_adapter::port::UNBOUNDED_BYTES;
 
 /// `MADV_PAGEOUT` skips a page in another CPU's LRU batch, which the `POSIX_FADV_DONTNEED` of the first pass drains.
 const PASS_COUNT: usize = 2;

@@ -24,10 +24,9 @@ use std::os::unix::fs::MetadataExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::Command;
-use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::{Release, SeqCst};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use logmerge_fs::{FileSystem, InodeNumber};
 use parking_lot::Mutex;
@@ -39,7 +38,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::memory::{SLOT_COUNT, SharedMemory};
 pub use self::process::run_watchdog;
 use self::timer::{ExpiryTimer, read_clock};
-use crate::linux::notifications::{POLL_INTERVAL, is_connected};
+use crate::linux::notifications::is_connected;
 use crate::linux::own_executable::build_own_command;
 use crate::own_mount::identify_file;
 
@@ -61,7 +60,7 @@ pub struct Watchdog {
     /// Identifies the connection, whose number the kernel reuses after the unmount.
     abort_file: OnceLock<File>,
     start_event: OnceLock<()>,
-    is_expired: watch::Sender<bool>,
+    pub is_expired: watch::Sender<bool>,
     /// Cancelled if the watchdog cannot be restarted.
     pub failure: CancellationToken,
 }
@@ -72,9 +71,8 @@ pub struct WatchedFile {
     slot_index: usize,
 }
 
-impl WatchedFile {
-    /// Called before the reply after which the kernel may have pages.
-    pub fn mark_pages_cached(&self, is_modifiable: bool) {
+impl logmerge_adapter::port::WatchedFile for WatchedFile {
+    fn mark_pages_cached(&self, is_modifiable: bool) {
         let slot = &self.watchdog.memory.slots[self.slot_index];
         slot.has_modifiable_pages.fetch_or(is_modifiable, SeqCst);
         slot.has_pages.store(true, SeqCst);
@@ -211,19 +209,6 @@ impl Watchdog {
         Some(WatchedFile { watchdog: self.clone(), slot_index })
     }
 
-    /// Drops `future`, and returns `None`, if the lease is expired while it waits.
-    pub async fn run_until_expiry<F: Future>(&self, future: F) -> Option<F::Output> {
-        tokio::select! {
-            biased;
-            output = future => Some(output),
-            () = async { _ = self.is_expired.subscribe().wait_for(|is_expired| *is_expired).await } => None,
-        }
-    }
-
-    pub async fn wait_for_lease(&self) {
-        let _ = self.is_expired.subscribe().wait_for(|is_expired| !is_expired).await;
-    }
-
     fn update_expiry_state(&self) {
         self.is_expired.send_if_modified(|is_expired| {
             std::mem::replace(is_expired, self.memory.has_expired()) != *is_expired
@@ -233,21 +218,6 @@ impl Watchdog {
     /// Changes whenever the watchdog may have made sizes unbounded.
     pub fn get_phase(&self) -> u64 {
         self.memory.phase.load(SeqCst)
-    }
-
-    /// See [`memory::SharedState::get_reply_error`].
-    pub fn get_reply_error(&self, phase: u64) -> &AtomicU32 {
-        self.memory.get_reply_error(phase)
-    }
-
-    /// Waits for at most one lease, since the watchdog may have been stopped or killed during an invalidation.
-    pub async fn wait_until_idle(&self) {
-        let mut start_time = None;
-        while !self.get_phase().is_multiple_of(2)
-            && start_time.get_or_insert_with(Instant::now).elapsed() < self.memory.get_lease()
-        {
-            Box::pin(sleep(POLL_INTERVAL)).await;
-        }
     }
 
     /// Publishes each expiry before the client relies on it. The task calls `handle_outage` after each run of the watchdog, and

@@ -17,7 +17,8 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::process::DEVICE;
-use crate::linux::notifications::{BlockingDetector, POLL_INTERVAL, UNBOUNDED_BYTES, drop_pages};
+use crate::linux::notifications::{BlockingDetector, drop_pages};
+use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
 
 /// Each locked or modified page blocks one until the mount process answers.
 const MAX_WORKER_COUNT: u32 = 8192;

@@ -15,8 +15,9 @@ use super::memory::{SharedMemory, SharedState, Slot};
 use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
 use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
-use crate::linux::notifications::{POLL_INTERVAL, UNBOUNDED_BYTES, is_connected, raise_size};
+use crate::linux::notifications::{is_connected, raise_size};
 use crate::linux::process::is_suspended;
+use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
 
 // SAFETY: no thread that uses the standard output closes it.
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };

@@ -7,10 +7,7 @@ mod progress;
 mod system_call;
 
 use std::io;
-use std::time::{Duration, Instant};
 
-use logmerge_runtime::HashMap;
-use parking_lot::Mutex;
 use procfs::FromRead;
 use procfs::process::{Process, Stat, Status};
 use rustix::thread::CapabilitySet;
@@ -20,7 +17,8 @@ pub use self::progress::{
     ProgressProbe, RunnableThreads, Sleep, identify_sleep, is_suspended, list_all_threads,
     list_descendant_threads,
 };
-pub use self::system_call::{EndRelativeRange, ReadArguments, SystemCall, WriteArguments};
+pub use self::system_call::{ReadArguments, SystemCall, WriteArguments};
+use logmerge_adapter::port::{KernelPath, KernelStack};
 
 /// Enough for `stat`, and for the innermost 64 frames, which is all that `stack` has.
 const USUAL_FILE_BYTES: usize = 4096;
@@ -28,10 +26,6 @@ const USUAL_FILE_BYTES: usize = 4096;
 const STACK_READ_ATTEMPTS: usize = 3;
 /// Counts only the polls at which the thread sleeps.
 const STACK_POLL_COUNT: usize = 4;
-/// Shorter than the kernel takes to cycle through its thread ids.
-const PROCESS_ID_TTL: Duration = Duration::from_millis(250);
-/// `ProcessIds` is cleared at this size (I12).
-const MAX_CACHED_THREADS: usize = 1 << 12;
 
 /// Fails unless `/proc` uses the thread ids of this process's PID namespace, which are those in requests.
 pub fn check_proc_namespace() -> io::Result<()> {
@@ -49,7 +43,7 @@ pub fn check_proc_namespace() -> io::Result<()> {
 
 /// Returns an empty string if the file cannot be read. Except for `status`, this waits while the thread is in `execve`, which
 /// may send a FLUSH: a FUSE thread may call it only for the sender of its current request, if that is not a FLUSH.
-fn read_thread_file(thread_id: u32, name: &str) -> String {
+pub fn read_thread_file(thread_id: u32, name: &str) -> String {
     let mut bytes = Vec::with_capacity(USUAL_FILE_BYTES);
     // `Take` saves the two system calls with which a `File` estimates its length.
     let _ = std::fs::File::open(format!("/proc/{thread_id}/task/{thread_id}/{name}"))
@@ -72,12 +66,6 @@ impl KernelFunctions {
         stacks.find(|stack| stack.contains_any(&["fuse_"]))
     }
 
-    /// The same, once the thread has left its CPU.
-    pub async fn wait_for_request_stack(thread_id: u32) -> Option<Self> {
-        let _ = SystemCall::read(thread_id).await;
-        Self::read_request_stack(thread_id)
-    }
-
     /// The stack of the sender of a LOOKUP, once it has left its CPU.
     pub async fn read_lookup_stack(thread_id: u32) -> Option<Self> {
         let mut poll_count = 0;
@@ -86,7 +74,7 @@ impl KernelFunctions {
                 Some(stack) if stack.contains_any(&["fuse_dentry_revalidate", "fuse_lookup"]) => {
                     return Some(stack);
                 }
-                _ => tokio::time::sleep(super::notifications::POLL_INTERVAL).await,
+                _ => tokio::time::sleep(logmerge_adapter::port::POLL_INTERVAL).await,
             }
             poll_count += usize::from(!ThreadStatistics::read(thread_id).is_runnable());
         }
@@ -103,56 +91,20 @@ impl KernelFunctions {
     }
 }
 
-/// Whether the thread, which is waiting for a GETATTR reply, is known to need it only for a permission check.
-pub fn is_checking_permission(thread_id: u32) -> bool {
-    KernelFunctions::read_request_stack(thread_id).is_some_and(|stack| {
-        stack.contains_any(&[" fuse_permission+"]) && !stack.contains_any(&[" fuse_getattr+"])
-    })
-}
-
-/// Whether the thread has the name of `program`.
-pub fn is_running_program(thread_id: u32, program: &str) -> bool {
-    read_thread_file(thread_id, "comm").trim_end() == program
-}
-
-/// Whether the thread, which is waiting for a LOOKUP reply, is known to be about to create that name: in `mkdir`, `mknod`, `symlink` or `link`.
-pub fn is_creating_name(thread_id: u32) -> bool {
-    KernelFunctions::read_request_stack(thread_id).is_some_and(|stack| {
-        stack.contains_any(&[" filename_create"]) && !stack.contains_any(&["_parentat", " link_path_walk"])
-    })
-}
-
-/// The thread's `RLIMIT_FSIZE`, if that is finite.
-pub fn read_file_size_limit(thread_id: u32) -> Option<u64> {
-    let limits = read_thread_file(thread_id, "limits");
-    limits.split_once("Max file size")?.1.split_whitespace().next()?.parse().ok()
-}
-
-pub fn send_thread_signal(thread_id: u32, signal: i32) {
-    if let Some(process_id) = ThreadStatus::read(thread_id).get_process_id() {
-        // SAFETY: the call accesses no memory.
-        unsafe { libc::syscall(libc::SYS_tgkill, process_id, thread_id, signal) };
+impl KernelStack for KernelFunctions {
+    fn is_in(&self, path: KernelPath) -> bool {
+        let (present, absent): (&[&str], &[&str]) = match path {
+            KernelPath::PermissionCheck => (&[" fuse_permission+"], &[" fuse_getattr+"]),
+            KernelPath::PathWalk => (&[" link_path_walk"], &[]),
+            KernelPath::Stat => (&[" fuse_update_get_attr+", " vfs_getattr"], &[]),
+            KernelPath::Link => (&[" may_linkat"], &[]),
+            KernelPath::AddWatch => (&["sys_inotify_add_watch"], &[" filename_lookup", " user_path_at"]),
+            KernelPath::NameCreation => (&[" filename_create"], &["_parentat", " link_path_walk"]),
+            KernelPath::Revalidation => (&["fuse_dentry_revalidate"], &[]),
+            KernelPath::OverlayLookup => (&[" ovl_lookup"], &[]),
+        };
+        self.contains_any(present) && !self.contains_any(absent)
     }
-}
-
-/// Probes at each `interval` until the thread is exiting or has a fatal signal. An exiting thread sends no INTERRUPT.
-pub async fn wait_until_exiting(thread_id: u32, interval: Duration) {
-    let is_exiting = move || {
-        ThreadStatus::read(thread_id).has_fatal_signal()
-            || ThreadStatistics::read(thread_id).has_flag(libc::PF_EXITING)
-    };
-    loop {
-        tokio::time::sleep(interval).await;
-        if tokio::task::spawn_blocking(is_exiting).await.unwrap_or(false) {
-            return;
-        }
-    }
-}
-
-/// The number, arguments and stack pointer of the system call of a thread that is waiting for a reply.
-pub async fn read_call_registers(thread_id: u32) -> Option<String> {
-    SystemCall::read(thread_id).await.ok()?;
-    Some(read_thread_file(thread_id, "syscall"))
 }
 
 /// The contents of `/proc/TID/stat`, unless the thread has exited.
@@ -199,7 +151,7 @@ impl ThreadStatus {
         Some(self.0.as_ref()?.tgid as u32)
     }
 
-    fn is_runnable(&self) -> bool {
+    pub fn is_runnable(&self) -> bool {
         self.0.as_ref().is_some_and(|status| status.state.starts_with('R'))
     }
 
@@ -214,28 +166,6 @@ impl ThreadStatus {
 
     pub fn has_capability(&self, capability: CapabilitySet) -> bool {
         self.0.as_ref().is_some_and(|status| status.capeff & capability.bits() != 0)
-    }
-}
-
-/// Caches the process of each thread, with the time at which it was read.
-#[derive(Default)]
-pub struct ProcessIds(Mutex<HashMap<u32, (u32, Instant)>>);
-
-impl ProcessIds {
-    /// Returns `thread_id` if that thread has exited.
-    pub fn get_process_id(&self, thread_id: u32) -> u32 {
-        let mut by_thread = self.0.lock();
-        if let Some((process_id, _)) =
-            by_thread.get(&thread_id).filter(|entry| entry.1.elapsed() < PROCESS_ID_TTL)
-        {
-            return *process_id;
-        }
-        if by_thread.len() >= MAX_CACHED_THREADS {
-            by_thread.clear();
-        }
-        let process_id = ThreadStatus::read(thread_id).get_process_id().unwrap_or(thread_id);
-        by_thread.insert(thread_id, (process_id, Instant::now()));
-        process_id
     }
 }
 

@@ -6,6 +6,7 @@ use logmerge_runtime::HashSet;
 use procfs::process::{Process, Schedstat};
 
 use super::{KernelFunctions, SystemCall, ThreadStatistics, ThreadStatus, parse_thread_file};
+use logmerge_adapter::port::Progress;
 
 /// In clock ticks. CPU times are rounded down, so a rise of the sum of two by this much is at least one whole tick.
 const MIN_PROGRESS_TICKS: u64 = 3;
@@ -63,33 +64,18 @@ const IDLE_FUNCTIONS: &[&str] = &[
 
 /// Finds out whether a thread has applied a reply that was written before the first call.
 pub struct ProgressProbe {
-    pub thread_id: u32,
+    thread_id: u32,
     first_cpu_ticks: Option<u64>,
     includes_page_waits: bool,
 }
 
 impl ProgressProbe {
-    pub fn new(thread_id: u32) -> Self {
-        Self { thread_id, first_cpu_ticks: None, includes_page_waits: false }
-    }
-
-    /// The thread must also have dropped the pages that the reply has made outdated.
-    pub fn for_resize(thread_id: u32) -> Self {
-        Self { includes_page_waits: true, ..Self::new(thread_id) }
-    }
-
-    /// Probes at each `interval` until the thread has progressed or `condition` is false.
-    pub async fn wait_while(mut self, interval: Duration, condition: impl Fn() -> bool) {
-        while condition() {
-            let probe = tokio::task::spawn_blocking(move || (!self.has_progressed()).then_some(self));
-            let Ok(Some(probe)) = probe.await else { return };
-            self = probe;
-            tokio::time::sleep(interval).await;
+    pub fn new(thread_id: u32, progress: Progress) -> Self {
+        Self {
+            thread_id,
+            first_cpu_ticks: None,
+            includes_page_waits: matches!(progress, Progress::AppliedResize),
         }
-    }
-
-    pub fn is_runnable(&self) -> bool {
-        ThreadStatus::read(self.thread_id).is_runnable()
     }
 
     fn has_exited_or_used_cpu(&mut self, statistics: &ThreadStatistics) -> bool {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use procfs::process::Process;
 
 use super::read_thread_file;
+use logmerge_adapter::port::{EndRelativeRange, POLL_INTERVAL};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(1);
 /// How long a request waits for its sender to sleep.
 const MAX_POLL_COUNT: usize = 10_000;
 /// The most entries that are read from an array of `iocb` pointers.
@@ -82,13 +82,6 @@ pub struct AioRequests {
 pub struct LockArguments {
     /// That of a `struct flock`.
     address: u64,
-}
-
-/// The `l_start` and `l_len` of a `struct flock` with `SEEK_END`.
-#[derive(Clone, Copy)]
-pub struct EndRelativeRange {
-    pub start: i64,
-    pub length: i64,
 }
 
 /// This process may not trace the thread.

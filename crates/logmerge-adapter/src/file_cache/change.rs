@@ -1,0 +1,441 @@
+//! The steps of a request that changes a file's data or size, and whose sender holds the inode's kernel lock.
+
+use std::ops::Range;
+use std::time::Instant;
+
+use logmerge_fs::{LockMode, MAX_ATOMIC_BYTES, Result};
+use tokio::time::timeout;
+
+use super::abort::delay_abort;
+use super::admission::RequestGuard;
+use super::grace_period::wait_for_own_threads;
+use super::pages::{WHOLE_FILE, get_page_bytes, round_to_pages};
+use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
+use super::state::{Access, FileState};
+use super::table::CachedFile;
+use crate::port::{NotificationWait, PageNotification};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum ChangeKind {
+    /// A WRITE that bypasses the page cache.
+    Direct,
+    Allocation,
+    /// A WRITE of these bytes, which the kernel has copied to its pages.
+    Buffered(Range<u64>),
+    Truncation,
+    /// Any other SETATTR, or a LINK.
+    Assignment,
+    /// A CREATE, whose sender does not hold that lock.
+    Creation,
+}
+
+impl ChangeKind {
+    fn is_assignment(&self) -> bool {
+        matches!(self, Self::Assignment | Self::Creation)
+    }
+}
+
+/// Must be dropped after the reply has been written.
+pub struct FileChange {
+    request: RequestGuard,
+    kind: ChangeKind,
+    thread_id: u32,
+    release_count: u64,
+    release_timeout_count: u64,
+    /// Whether an error reply would leave the kernel with data or a size that the file does not have.
+    is_inconsistent: bool,
+}
+
+impl Drop for FileChange {
+    fn drop(&mut self) {
+        let mut state = self.request.file.lock_state();
+        state.change_count -= 1;
+        state.assignment_count -= u32::from(self.kind.is_assignment());
+        state.is_change_suspended &= self.kind != ChangeKind::Direct;
+        state.size.record_reply_time(Instant::now());
+        if self.is_inconsistent && self.is_locked_resize() {
+            state.size.forget_value();
+        }
+        drop(state);
+        if self.is_inconsistent {
+            self.request.file.release_in_background();
+        }
+    }
+}
+
+/// Counts a request in [`FileState::waiting_change_count`].
+pub struct WaitingChange(CachedFile);
+
+impl Drop for WaitingChange {
+    fn drop(&mut self) {
+        self.0.lock_state().waiting_change_count -= 1;
+    }
+}
+
+/// Holds back the fills of the pages that a change makes outdated.
+pub struct WrittenPages(CachedFile);
+
+impl Drop for WrittenPages {
+    fn drop(&mut self) {
+        self.0.update_state(|state| state.pages.written_range = None);
+    }
+}
+
+/// Sets [`super::split_writes::SplitWrites::is_committing`] until it is dropped.
+pub struct WriteCommit(CachedFile);
+
+impl Drop for WriteCommit {
+    fn drop(&mut self) {
+        self.0.update_state(|state| state.split_writes.is_committing = false);
+    }
+}
+
+/// Whether a direct WRITE of `length` bytes may be an incomplete part of an atomic write. A request has at most 256 segments, and
+/// each buffer of a `writev` takes at least one.
+pub fn may_be_split_write(length: u64) -> bool {
+    let max_bytes = MAX_ATOMIC_BYTES as u64;
+    (max_bytes / get_page_bytes()..max_bytes).contains(&length)
+}
+
+impl CachedFile {
+    /// Called for a request other than a WRITE, whose sender holds the inode's kernel lock. Keep the result while it waits.
+    pub(super) fn record_lock_holder(self) -> WaitingChange {
+        self.update_state(|state| {
+            state.confirm_earlier_requests();
+            state.waiting_change_count += 1;
+        });
+        WaitingChange(self)
+    }
+
+    /// Called before a WRITE that [may be split](may_be_split_write). Lets the repeated reads finish first.
+    pub async fn prepare_split_write(&self) {
+        let may_start =
+            |state: &FileState| state.may_continue_write || state.split_writes.repeated_read_count == 0;
+        if !may_start(&self.lock_state()) {
+            let _waiting = self.clone().record_lock_holder();
+            let wait = self.wait_until(|state| may_start(state));
+            let _ = Box::pin(timeout(self.kernel().get_caller_timeout(), wait)).await;
+        }
+    }
+
+    pub async fn start_change(&self, kind: ChangeKind, thread_id: u32) -> Result<FileChange> {
+        let is_buffered = matches!(kind, ChangeKind::Buffered(_));
+        self.update_state(|state| {
+            let may_be_continuation = state.may_continue_write && kind == ChangeKind::Direct;
+            if !may_be_continuation {
+                state.split_writes.finish_run();
+            }
+            // A release that waits for a prepared `fallocate` must admit it.
+            let is_prepared = kind == ChangeKind::Allocation
+                && state.has_buffered_write
+                && state.has_lock(LockMode::Exclusive);
+            state.confirm_earlier_requests();
+            state.may_continue_write = may_be_continuation;
+            if kind == ChangeKind::Direct {
+                state.last_writer = (thread_id, state.last_writer.1 + 1);
+            }
+            state.has_buffered_write = is_buffered || is_prepared;
+            state.is_resizing = matches!(kind, ChangeKind::Truncation | ChangeKind::Allocation);
+            state.waiting_change_count += 1;
+        });
+        let _waiting = WaitingChange(self.clone());
+        let access = match kind {
+            ChangeKind::Direct | ChangeKind::Allocation => Access::Lock(LockMode::Exclusive),
+            ChangeKind::Buffered(_) | ChangeKind::Truncation => Access::BlockingChange,
+            // The caller then waits for the READ requests, so they must need no stronger lock.
+            ChangeKind::Assignment | ChangeKind::Creation => {
+                Access::Lock(self.lock_state().get_page_lock_mode())
+            }
+        };
+        let release_timeout_count = self.lock_state().split_writes.release_timeout_count;
+        let request = self.admit_request(&access).await?;
+        if kind == ChangeKind::Allocation {
+            self.update_state(|state| state.has_buffered_write = false);
+        }
+        // A restoring thread may be waiting for the page that a buffered write has locked.
+        let started = self.lock_state().try_start_change(is_buffered);
+        let release_count = match started {
+            Some(release_count) => release_count,
+            None => Box::pin(self.start_after_restoration(&kind)).await,
+        };
+        self.update_state(|state| state.assignment_count += u32::from(kind.is_assignment()));
+        let change = FileChange {
+            request,
+            kind,
+            thread_id,
+            release_count,
+            release_timeout_count,
+            is_inconsistent: is_buffered,
+        };
+        self.wait_for_short_reads().await;
+        Ok(change)
+    }
+
+    async fn start_after_restoration(&self, kind: &ChangeKind) -> u64 {
+        let wait_for_cycle = async {
+            self.wait_until(|state| *kind == ChangeKind::Truncation && state.has_modifiable_pages()).await;
+            // A restoring thread that sleeps after this may be waiting for a writeback, which the truncation holds back.
+            wait_for_own_threads(self.kernel()).await
+        };
+        tokio::select! {
+            release_count = self.wait_for(|state| state.try_start_change(false)) => release_count,
+            _ = timeout(self.kernel().get_caller_timeout(), wait_for_cycle) => self.lock_state().start_change(),
+        }
+    }
+}
+
+impl FileChange {
+    fn file(&self) -> &CachedFile {
+        &self.request.file
+    }
+
+    pub fn is_protected(&self) -> bool {
+        self.request.is_locked
+    }
+
+    /// Makes a release wait for the sender's next WRITE or for the end of its call.
+    pub async fn start_split_write(&self) -> Result<()> {
+        let file = self.file();
+        if self.request.is_locked {
+            file.lock_state().record_split_write(self.release_timeout_count);
+        } else if !file.lock_state().may_continue_write {
+            // The client would not announce the release of an unprotected file otherwise.
+            let file_system = &file.kernel().file_system;
+            let record_write = |_: &_| file.lock_state().may_continue_write = true;
+            Box::pin(file_system.lock_for_kernel(file.inode, LockMode::Exclusive, record_write)).await?;
+        }
+        file.update_state(|_| Ok(()))
+    }
+
+    /// Called for a WRITE that is known to be the last of its call.
+    pub fn finish_split_write(&self) {
+        self.file().update_state(|state| state.may_continue_write = false);
+    }
+
+    /// Keep the result while a WRITE that may be split waits for its commit.
+    pub fn record_commit(&self) -> WriteCommit {
+        self.file().update_state(|state| state.split_writes.is_committing = true);
+        WriteCommit(self.file().clone())
+    }
+
+    /// Whether the sender may have taken `offset` from the kernel's size.
+    pub fn may_be_append_offset(&self, offset: u64) -> bool {
+        self.file().lock_state().size.may_be_append_offset(offset)
+    }
+
+    pub fn is_kernel_size_unknown(&self) -> bool {
+        matches!(self.file().lock_state().size.value(), KernelSize::AtMost(_))
+    }
+
+    /// The last page of a buffered write, if it is partly written. It stays locked until the reply unless it was cached.
+    fn get_locked_page(&self) -> Option<Range<u64>> {
+        let ChangeKind::Buffered(Range { start, end }) = self.kind else { return None };
+        Some(round_to_pages(end - 1..end)).filter(|page| page.start < start || end < page.end)
+    }
+
+    /// Writes back and drops the pages that a change of `length` bytes at `offset`, or at the end, makes outdated. They are not
+    /// filled until the result is dropped.
+    pub async fn invalidate_pages(&self, offset: Option<u64>, length: u64) -> WrittenPages {
+        if self.kind == ChangeKind::Direct {
+            let bytes = offset.map_or(WHOLE_FILE, |offset| offset..offset + length);
+            self.file().lock_state().split_writes.record_write(self.thread_id, bytes);
+        }
+        loop {
+            let written_pages = self.attempt_invalidation(offset, length).await;
+            if self.file().lock_state().try_resume_change() {
+                return written_pages;
+            }
+            // The restoring threads wait for the fills that this holds back.
+            drop(written_pages);
+            self.file().wait_until(FileState::try_resume_change).await;
+        }
+    }
+
+    async fn attempt_invalidation(&self, offset: Option<u64>, length: u64) -> WrittenPages {
+        let written_pages = WrittenPages(self.file().clone());
+        let cached_pages = {
+            let mut state = self.file().lock_state();
+            let size_bytes = state.size.get_known_bytes();
+            let range = match (&self.kind, offset.or(size_bytes)) {
+                (ChangeKind::Buffered(bytes), _) => round_to_pages(bytes.clone()),
+                (_, Some(offset)) => {
+                    // A mapping may have stored past the end, in bytes that an extension must turn into a hole.
+                    let padding_start = size_bytes.filter(|_| state.has_modifiable_pages()).unwrap_or(offset);
+                    round_to_pages(offset.min(padding_start)..offset.saturating_add(length))
+                }
+                (_, None) => WHOLE_FILE,
+            };
+            let may_be_cached = state.pages.start_write(&range);
+            let is_needed = match self.kind {
+                ChangeKind::Buffered(_) => {
+                    state.add_buffered_write(range.clone(), self.file().kernel().file_system.fence_count())
+                }
+                _ => may_be_cached,
+            };
+            let is_last_page = size_bytes.is_none_or(|size_bytes| size_bytes < range.end);
+            is_needed.then_some((range, is_last_page))
+        };
+        if let Some((range, is_last_page)) = cached_pages {
+            Box::pin(self.drop_pages(range, is_last_page)).await;
+        }
+        written_pages
+    }
+
+    async fn drop_pages(&self, range: Range<u64>, is_last_page: bool) {
+        let file = self.file();
+        // After an outage, a pass can wait for a READ that needs a restoration.
+        file.update_state(|state| state.is_change_suspended = self.kind == ChangeKind::Direct);
+        let invalidation = file.start_invalidation(range, |_| true).await;
+        if let Some(page) = self.get_locked_page() {
+            file.lock_state().pages.remove_pages(page.clone());
+            file.drop_page_unless_locked(page).await;
+            file.kernel().wait_for_tlb_flushes(file.inode).await;
+        }
+        invalidation.drop_pages().await;
+        if is_last_page {
+            file.wait_for_users().await;
+        }
+    }
+
+    /// Runs the library's `operation`, which has no effect if it fails.
+    pub async fn apply_operation<T>(&mut self, operation: impl Future<Output = Result<T>>) -> Result<T> {
+        let was_inconsistent = std::mem::replace(&mut self.is_inconsistent, true);
+        // A resize goes on to delete data after it has taken effect.
+        let result =
+            if self.is_locked_resize() { Box::pin(delay_abort(operation)).await } else { operation.await };
+        result.inspect_err(|_| self.is_inconsistent = was_inconsistent)
+    }
+
+    fn is_locked_resize(&self) -> bool {
+        self.request.is_locked && matches!(self.kind, ChangeKind::Truncation | ChangeKind::Allocation)
+    }
+
+    /// Raises the kernel's size after a write of `kernel_bytes`, which the file has at `true_offset`, while their fills are still held back.
+    ///
+    /// The reply would raise it too late. Until then a writeback zeros the last page past the old size, and `splice` ends there.
+    /// On Linux 7.3 the caller first waits for that page, and so can raise the size after another node's truncation.
+    pub async fn publish_size(&self, kernel_bytes: Range<u64>, true_offset: u64) {
+        let (file, size_bytes) = (self.file(), kernel_bytes.end);
+        let version = {
+            let mut state = file.lock_state();
+            let may_extend = match state.size.value() {
+                KernelSize::Known(old_bytes) => old_bytes < size_bytes,
+                value => value != KernelSize::Unbounded,
+            };
+            let is_direct = self.kind == ChangeKind::Direct && true_offset == kernel_bytes.start;
+            if !(may_extend && is_direct && self.request.is_locked && state.has_reachable_pages) {
+                return;
+            }
+            let reply = UnappliedReply {
+                effect: ReplyEffect::Extension,
+                thread_id: self.thread_id,
+                time: Instant::now(),
+            };
+            state.size.record_reply(reply, size_bytes);
+            state.size.version()
+        };
+        let raise = PageNotification::RaiseSize { size_bytes };
+        Box::pin(delay_abort(file.kernel().port.notify_pages(
+            file.inode,
+            raise,
+            NotificationWait::UntilBlocked,
+            Box::new(|| ()),
+        )))
+        .await;
+        file.update_state(|state| state.size.record_observation(version, size_bytes));
+    }
+
+    fn record_reply(&mut self, state: &mut FileState, effect: ReplyEffect, size_bytes: u64) {
+        state.size.record_reply(
+            UnappliedReply { effect, thread_id: self.thread_id, time: Instant::now() },
+            size_bytes,
+        );
+        self.is_inconsistent = false;
+    }
+
+    /// Called last for a write of `kernel_bytes`, which the file has at `true_offset`. The reply raises the kernel's size to
+    /// their end.
+    pub async fn finish_write(&mut self, kernel_bytes: Range<u64>, true_offset: u64, has_position: bool) {
+        let file = self.file().clone();
+        if true_offset == kernel_bytes.start {
+            return self.record_reply(&mut file.lock_state(), ReplyEffect::Extension, kernel_bytes.end);
+        }
+        if self.request.is_locked && file.lock_state().size.value() != KernelSize::Unbounded {
+            Box::pin(file.make_size_unbounded(self.get_locked_page())).await;
+        }
+        let mut state = file.lock_state();
+        let true_bytes = true_offset + (kernel_bytes.end - kernel_bytes.start);
+        let is_exact = !self.request.is_locked
+            && kernel_bytes.end < true_bytes
+            && file.try_raise_size(&mut state, true_bytes);
+        let effect =
+            ReplyEffect::DisplacedExtension { was_unbounded: is_unbounded_offset(kernel_bytes.start) };
+        self.record_reply(&mut state, effect, kernel_bytes.end);
+        if has_position && !is_exact {
+            file.schedule_assignment(self.thread_id);
+        }
+    }
+
+    /// Called last for a FALLOCATE after which the size is at least `min_bytes`.
+    pub fn finish_allocation(&mut self, min_bytes: u64) {
+        let file = self.file().clone();
+        let mut state = file.lock_state();
+        match state.size.get_known_bytes() {
+            // As after a truncation, the caller then locks and zeros pages, and the kernel accepts no size meanwhile.
+            Some(size_bytes) => {
+                self.record_reply(&mut state, ReplyEffect::Assignment, size_bytes.max(min_bytes))
+            }
+            None => self.record_reply(&mut state, ReplyEffect::Extension, min_bytes),
+        }
+    }
+
+    /// After the reply to a truncation, the kernel zeros its last page past `size_bytes`, although a reader that has the old size
+    /// may have yet to copy from it. So that page is dropped first.
+    pub async fn drop_truncated_page(&self, size_bytes: u64) {
+        let file = self.file();
+        let old_bytes = file.lock_state().size.value().get_max_bytes();
+        let page = round_to_pages(size_bytes.min(old_bytes)..size_bytes.min(old_bytes));
+        if old_bytes != size_bytes && file.lock_state().pages.may_be_cached(&(page.start..WHOLE_FILE.end)) {
+            if !page.is_empty() {
+                file.drop_page_unless_locked(page).await;
+            }
+            file.wait_for_users().await;
+        }
+    }
+
+    /// Whether a size that was read before this change started may be assigned.
+    pub fn accepts_earlier_size(&self, size_bytes: u64) -> bool {
+        !self.request.is_locked || self.file().lock_state().size.get_known_bytes() == Some(size_bytes)
+    }
+
+    /// Called last for a reply that assigns `size_bytes`. Returns `false` if a release has stopped waiting for this change.
+    pub fn try_finish_assignment(&mut self, size_bytes: u64) -> bool {
+        let file = self.file().clone();
+        let is_creation = self.kind == ChangeKind::Creation;
+        file.update_state(|state| {
+            let is_current = !self.request.is_locked || state.accepts_assignment(self.release_count);
+            if is_current {
+                self.record_reply(
+                    state,
+                    if is_creation { ReplyEffect::Creation } else { ReplyEffect::Assignment },
+                    size_bytes,
+                );
+            }
+            is_current
+        })
+    }
+
+    /// Called if the watchdog has made the kernel refuse that reply.
+    pub fn cancel_assignment(&self) {
+        self.file().update_state(|state| state.size.cancel_reply());
+    }
+
+    /// Called before a request fails because its offset may be an outdated size. The offset of its retry cannot be one.
+    pub async fn prepare_retry(&self) {
+        let file = self.file();
+        if !self.request.is_locked || file.lock_state().size.get_known_bytes().is_none() {
+            file.make_size_unbounded(self.get_locked_page()).await;
+        }
+        file.lock_state().size.clear_earlier_sizes();
+    }
+}
