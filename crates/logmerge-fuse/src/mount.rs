@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use futures::FutureExt;
+use logmerge_adapter::{AdapterOptions, DirectoryLocations, MountState};
 use logmerge_fs::{Directory, FileSystem, InodeNumber, TEMPORARY_DIRECTORY};
 use rustix::mount::UnmountFlags;
 use tokio::sync::oneshot;
@@ -30,7 +31,6 @@ use crate::requests::RequestHandler;
 use crate::session::block_mount::attach_mount;
 use crate::session::device_commits::DeviceCommits;
 use crate::session::requirements::check_mount_requirements;
-use logmerge_adapter::{AdapterOptions, DirectoryLocations, MountState};
 
 /// A mounted file system. Dropping it unmounts, which blocks the thread.
 pub struct Mount {
@@ -132,9 +132,9 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         _writeback_task: AbortOnDropHandle::new(tokio::spawn(
             state.clone().commit_modified_pages_periodically(),
         )),
-        _fifo_task: AbortOnDropHandle::new(tokio::spawn(async move {
-            fifo_state.names.release_unused_fifos(&file_system).await
-        })),
+        _fifo_task: AbortOnDropHandle::new(tokio::spawn(
+            async move { fifo_state.release_unused_fifos().await },
+        )),
         state,
         port,
         device_commits,
@@ -191,7 +191,6 @@ impl Mount {
         state.is_closing.store(true, Ordering::SeqCst);
         let invalidation_result = state.commits.invalidate_open_files(deadline.clone()).await;
         let close_result = state.commits.close_client(deadline).await;
-
         let _ = timeout(lease, tokio::task::spawn_blocking(move || device_commits.stop())).await;
         match (close_result, state.commits.describe_losses()) {
             (Ok(()), Some(losses)) => return Err(io::Error::other(losses)),

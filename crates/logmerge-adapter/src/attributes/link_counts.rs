@@ -14,11 +14,11 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use logmerge_fs::{FileSystem, InodeNumber};
+use logmerge_fs::{Attributes, FileSystem, InodeNumber};
 use logmerge_runtime::HashMap;
 use tokio::runtime::Handle;
 
-use super::{AttributeReply, KernelAttributes};
+use super::KernelAttributes;
 use crate::port::{POLL_INTERVAL, Port, Progress, RefreshedFields};
 use crate::sharded::Sharded;
 
@@ -90,8 +90,13 @@ impl KernelAttributes {
     }
 
     /// `is_discardable` is false for CREATE, whose reply the kernel always applies.
-    pub async fn protect_link_count(&self, thread_id: u32, reply: &mut AttributeReply, is_discardable: bool) {
-        let inode = reply.attributes.inode;
+    pub async fn protect_link_count(
+        &self,
+        thread_id: u32,
+        attributes: &mut Attributes,
+        is_discardable: bool,
+    ) {
+        let inode = attributes.inode;
         if self.port.get_use(thread_id).is_some_and(|usage| usage.inode == inode && !usage.is_refresh) {
             self.port.invalidate_attributes(inode);
             return;
@@ -104,7 +109,7 @@ impl KernelAttributes {
             self.port.invalidate_attributes(inode);
         } else {
             // The refresh must also end if another node has since removed the last link.
-            reply.attributes.link_count = reply.attributes.link_count.max(1).saturating_add(1);
+            attributes.link_count = attributes.link_count.max(1).saturating_add(1);
         }
     }
 

@@ -17,7 +17,6 @@ use logmerge_fs::{Attributes, FileSystem, InodeNumber, Owner, Result};
 
 use super::KernelAttributes;
 use super::evicted_owners::EvictedOwners;
-use crate::files::Assignment;
 use crate::port::RefreshedFields;
 use crate::sharded::{RecentMap, Sharded};
 
@@ -109,6 +108,10 @@ impl KernelPermissions {
         });
     }
 
+    pub fn count_started_refreshes(&self) -> u64 {
+        self.started_refresh_count.load(Ordering::SeqCst)
+    }
+
     fn get_local_refresh(&self, inode: InodeNumber) -> Option<Refresh> {
         self.inodes.lock_shard(inode).get(&inode)?.local_refresh.clone()
     }
@@ -146,7 +149,7 @@ async fn read_walk_attributes(file_system: &FileSystem, inode: InodeNumber) -> R
 impl KernelAttributes {
     /// Returns when the kernel's permissions are no older than those of `attributes`. `has_attribute_reply` is whether the
     /// thread is waiting for a reply with them.
-    pub(super) async fn refresh_permissions(
+    pub async fn refresh_permissions(
         &self,
         thread_id: u32,
         attributes: &Attributes,
@@ -172,7 +175,7 @@ impl KernelAttributes {
     }
 
     /// Call it for each reply with attributes, with no mutex held.
-    pub(super) fn prune_evicted_owners(&self) {
+    pub fn prune_evicted_owners(&self) {
         self.permissions
             .evicted_owners
             .prune_if_needed(|inodes| self.file_system.retain_unused_inodes(inodes));
@@ -214,28 +217,10 @@ impl KernelAttributes {
         }
     }
 
-    /// Runs `change` for a SETATTR or LINK, whose reply the kernel applies whenever the caller next runs, even over newer
-    /// attributes. The result includes every earlier refresh, and later ones wait until it has been applied.
-    pub(super) async fn prepare_attribute_assignment(
-        &self,
-        caller: &FileSystem,
-        change: impl Future<Output = Result<Assignment>>,
-    ) -> Result<Assignment> {
-        let count_refreshes = || self.permissions.started_refresh_count.load(Ordering::SeqCst);
-        let refresh_count = count_refreshes();
-        let mut assignment @ Assignment { attributes, .. } = change.await?;
-        if count_refreshes() != refresh_count {
-            let result = Box::pin(read_walk_attributes(caller, attributes.inode)).await;
-            let Attributes { permissions, uid, gid, .. } = result.unwrap_or(attributes);
-            assignment.attributes = Attributes { permissions, uid, gid, ..attributes };
-        }
-        Ok(assignment)
-    }
-
     /// Returns when no SETATTR or LINK reply can give `inode` permissions that are older than this call.
     async fn wait_for_assignments(&self, inode: InodeNumber) {
         self.permissions.started_refresh_count.fetch_add(1, Ordering::SeqCst);
-        self.files.caches.wait_for_assignments(inode).await;
+        self.assignments.wait_for_assignments(inode).await;
     }
 
     async fn run_refresh(&self, thread_id: u32, inode: InodeNumber, refresh: Refresh) {
@@ -263,7 +248,7 @@ impl KernelAttributes {
     async fn run_local_refresh(&self, thread_id: u32, inode: InodeNumber, refresh: Refresh) {
         let mut has_run = refresh.lock().await;
         if !*has_run
-            && !self.files.caches.probe_assignment(inode, thread_id).await
+            && !self.assignments.probe_assignment(inode, thread_id).await
             && let Err(error) = self.port.refresh_inode(inode, thread_id, RefreshedFields::Permissions).await
         {
             tracing::debug!(%inode, %error, "permission refresh after a local change failed");

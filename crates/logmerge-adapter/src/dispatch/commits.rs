@@ -8,8 +8,8 @@ use logmerge_fs::{FileSystem, InodeNumber};
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 
-use crate::file_cache::delay_abort;
-use crate::files::OpenFiles;
+use crate::pages::OpenFiles;
+use crate::pages::cache::delay_abort;
 use crate::port::{Call, Port};
 
 /// An unlisted xattr of the root. It describes the lost changes that no `fsync` has reported, and is absent if there are none.

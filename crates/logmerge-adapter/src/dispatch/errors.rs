@@ -70,7 +70,7 @@ impl MountState {
         self.file_system.fence_count() > 0
             && error
                 .deleted_inode()
-                .is_some_and(|inode| self.files.is_file_open(inode) || self.names.is_directory_open(inode))
+                .is_some_and(|inode| self.files.is_file_open(inode) || self.is_directory_open(inode))
     }
 
     /// Returns the errno of the reply. Call it once for each failed request, since it records the retries.

@@ -22,7 +22,7 @@ impl Kernel for MountState {
     }
 
     async fn handle_inode_event(self: Arc<Self>, event: InodeEvent) {
-        self.directories.apply_inode_event(event).await
+        self.apply_inode_event(event).await
     }
 
     fn read_credentials(&self, caller: Caller) -> Credentials {

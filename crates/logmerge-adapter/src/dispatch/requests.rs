@@ -1,19 +1,14 @@
 //! The requests that take more than one call of a component.
 
-use std::ffi::OsStr;
 use std::pin::pin;
 
-use logmerge_fs::{
-    AttributeChanges, Bytes, CreateOptions, Error, FileLock, InodeNumber, RenameMode, Result, Usage,
-};
+use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, Result, Usage};
 use tokio_util::sync::CancellationToken;
 
+use super::attribute_replies::AttributeReply;
 use super::context::Context;
-use crate::attributes::{AssignmentReply, AttributeReply, RemovalGuard};
-use crate::file_cache::FileChange;
-use crate::files::OpenReply;
-use crate::names::CreationReply;
-use crate::port::{FileHandle, Location, OpenFlags, WriteRequest};
+use crate::pages::cache::FileChange;
+use crate::port::{FileHandle, WriteRequest};
 
 pub enum LockChange {
     /// Waits until the token is cancelled.
@@ -35,76 +30,14 @@ impl Context {
             self.write_back_files([inode]).await;
         }
         match handle {
-            Some(handle) => Box::pin(self.attributes.send_true_size(caller, *request_id, inode, handle))
-                .await
-                .map(|()| None),
+            Some(handle) => {
+                Box::pin(self.send_true_size(caller, *request_id, inode, handle)).await.map(|()| None)
+            }
             None => {
-                let request = pin!(self.names.get_attributes(caller, *request_id, inode));
+                let request = pin!(self.get_walk_attributes(caller, *request_id, inode));
                 self.limit_wait_of_umount(inode, request).await.map(Some)
             }
         }
-    }
-
-    pub async fn change_attributes(
-        &self,
-        inode: InodeNumber,
-        handle: Option<FileHandle>,
-        changes: AttributeChanges,
-    ) -> Result<AssignmentReply> {
-        // The kernel holds writebacks back during a truncation.
-        if changes.mtime.is_some() && changes.size_bytes.is_none() {
-            self.write_back_files([inode]).await;
-        }
-        self.attributes.change_attributes(&self.caller, self.request_id, inode, handle, changes).await
-    }
-
-    pub async fn remove_entry(
-        &self,
-        parent: InodeNumber,
-        name: &OsStr,
-        is_directory: bool,
-    ) -> Result<Option<RemovalGuard>> {
-        self.write_back_own_files(&self.caller).await;
-        self.names.remove_entry(&self.caller, parent, name, is_directory).await
-    }
-
-    pub async fn rename_entry(
-        &self,
-        from: Location,
-        to: Location,
-        mode: RenameMode,
-    ) -> Result<Option<RemovalGuard>> {
-        let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
-        self.write_back_renamed_files(&self.caller, &[&from, &to][..moved_count]).await;
-        self.names.rename_entry(&self.caller, from, to, mode).await
-    }
-
-    pub async fn link_inode(
-        &self,
-        inode: InodeNumber,
-        parent: InodeNumber,
-        name: &OsStr,
-    ) -> Result<AssignmentReply> {
-        self.write_back_files([inode]).await;
-        self.names.link_inode(&self.caller, self.request_id, inode, (parent, name)).await
-    }
-
-    pub async fn open_file(&self, inode: InodeNumber, flags: OpenFlags) -> Result<OpenReply> {
-        if flags.is_writable() {
-            self.write_back_own_files(&self.caller).await;
-        }
-        self.names.open_file(&self.caller, inode, flags).await
-    }
-
-    pub async fn create_file(
-        &self,
-        (parent, name): (InodeNumber, &OsStr),
-        options: CreateOptions,
-        flags: OpenFlags,
-        clear_setid: bool,
-    ) -> Result<CreationReply> {
-        self.write_back_own_files(&self.caller).await;
-        self.names.create_file(&self.caller, (parent, name), options, flags, clear_setid).await
     }
 
     /// Runs a READ that bypasses the page cache. Returns `None` if it has answered the request.
@@ -145,7 +78,7 @@ impl Context {
     pub async fn sync_directory(&self, inode: InodeNumber, handle: FileHandle) -> Result<()> {
         self.write_back_all_files().await;
         self.commits.sync_directory(&self.caller, inode).await?;
-        self.names.check_directory_handle(&self.caller, handle).await
+        self.check_directory_handle(&self.caller, handle).await
     }
 
     pub async fn sync_file_system(&self) -> Result<()> {
@@ -156,7 +89,7 @@ impl Context {
     /// Runs a STATFS.
     pub async fn report_usage(&self) -> Result<Usage> {
         let usage = self.get_usage().await;
-        self.directories.pause_events_for_unmount(self.thread_id()).await;
+        self.pause_events_for_unmount(self.thread_id()).await;
         usage
     }
 

@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
-use logmerge_fs::FileSystem;
+use async_trait::async_trait;
+use logmerge_fs::{FileSystem, InodeNumber};
 
 use super::commits::MountCommits;
-use crate::attributes::KernelAttributes;
-use crate::directories::KernelDirectories;
-use crate::directories::moved_directories::DirectoryLocations;
-use crate::files::OpenFiles;
+use crate::attributes::{KernelAttributes, PendingAssignments};
 use crate::names::KernelNames;
+use crate::names::directories::KernelDirectories;
+use crate::names::directories::moved_directories::DirectoryLocations;
+use crate::pages::OpenFiles;
 use crate::port::Port;
 
 #[derive(Clone, Copy, Default)]
@@ -22,15 +23,16 @@ pub struct AdapterOptions {
     pub is_legacy_kernel: bool,
 }
 
+/// A `caller` argument of its methods acts for the thread that sent the request.
 pub struct MountState {
     pub file_system: FileSystem,
     pub options: AdapterOptions,
     pub is_closing: AtomicBool,
     pub port: Arc<dyn Port>,
     pub files: Arc<OpenFiles>,
-    pub attributes: Arc<KernelAttributes>,
+    pub(super) attributes: KernelAttributes,
     pub directories: Arc<KernelDirectories>,
-    pub names: KernelNames,
+    pub(super) names: KernelNames,
     pub commits: MountCommits,
     /// Whether the kernel counts a page as written back only once its WRITE has been answered.
     pub waits_for_writebacks: AtomicBool,
@@ -45,23 +47,11 @@ impl MountState {
         options: AdapterOptions,
     ) -> Self {
         let files = Arc::new(OpenFiles::new(file_system.clone(), port.clone()));
-        let attributes = Arc::new(KernelAttributes::new(file_system.clone(), files.clone(), port.clone()));
-        let directories = Arc::new(KernelDirectories::new(
-            file_system.clone(),
-            attributes.clone(),
-            port.clone(),
-            locations,
-        ));
-        let needs_flush = !options.has_local_locks || options.is_legacy_kernel;
+        let attributes = KernelAttributes::new(file_system.clone(), files.clone(), port.clone());
+        let directories = Arc::new(KernelDirectories::new(file_system.clone(), port.clone(), locations));
         Self {
             is_closing: AtomicBool::new(false),
-            names: KernelNames::new(
-                attributes.clone(),
-                directories.clone(),
-                files.clone(),
-                port.clone(),
-                needs_flush,
-            ),
+            names: KernelNames::default(),
             commits: MountCommits::new(file_system.clone(), files.clone(), port.clone()),
             waits_for_writebacks: AtomicBool::new(false),
             options,
@@ -71,5 +61,16 @@ impl MountState {
             directories,
             file_system,
         }
+    }
+}
+
+#[async_trait]
+impl PendingAssignments for OpenFiles {
+    async fn wait_for_assignments(&self, inode: InodeNumber) {
+        self.caches.wait_for_assignments(inode).await
+    }
+
+    async fn probe_assignment(&self, inode: InodeNumber, thread_id: u32) -> bool {
+        self.caches.probe_assignment(inode, thread_id).await
     }
 }

@@ -6,7 +6,7 @@ use logmerge_fs::{Error, InodeNumber, Result, Usage};
 use tokio::time::{sleep, timeout};
 
 use super::context::Context;
-use crate::file_cache::run_until_aborted;
+use crate::pages::cache::run_until_aborted;
 use crate::port::{KernelPath, run_until_expiry};
 
 const UMOUNT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -6,7 +6,7 @@ use std::os::unix::ffi::OsStrExt;
 use logmerge_fs::{AclKind, Bytes, Error, InodeNumber, Result};
 
 use super::context::Context;
-use crate::names::find_unrepeated_call;
+use super::deleted_targets::find_unrepeated_call;
 
 impl Context {
     pub async fn get_xattr(&self, inode: InodeNumber, name: &OsStr) -> Result<Bytes> {

@@ -4,12 +4,13 @@
 //! - A directory that this mount removes may be a working directory. If the removal deletes it, its attributes are final
 //!   and are kept here. Otherwise they can still change, so it is pinned.
 
-use crate::port::Port;
 use logmerge_fs::{
     Attributes, Error, FileSystem, FileType, InodeNumber, InodePin, Result, UnlinkedInode, run_in_background,
 };
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
+
+use crate::port::Port;
 
 /// Limits each table (I12).
 const MAX_INODE_COUNT: usize = 1 << 16;

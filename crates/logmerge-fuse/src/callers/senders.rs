@@ -6,13 +6,13 @@
 
 use std::ops::Range;
 
+use logmerge_adapter::port::WriteOrigin;
 use logmerge_fs::InodeNumber;
 use procfs::process::Process;
 use rustix::fs::CWD;
 
 use crate::linux::process::{KernelFunctions, ReadArguments, SystemCall, ThreadStatistics, WriteArguments};
 use crate::own_mount::{identify_file, run_without_descriptors};
-use logmerge_adapter::port::WriteOrigin;
 
 /// Parts of the names of kernel functions that have returned by the end of a system call.
 const WRITE_CALL_FUNCTIONS: &[&str] =

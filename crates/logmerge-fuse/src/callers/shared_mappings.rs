@@ -7,13 +7,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
+use logmerge_adapter::sharded::Sharded;
 use logmerge_runtime::HashMap;
 use procfs::FromRead;
 use procfs::process::Stat;
 
 use crate::linux::blocking::spawn_unqueued;
 use crate::session::block_mount::FILE_SYSTEM_NAME;
-use logmerge_adapter::sharded::Sharded;
 
 /// A shard of the cache is cleared at this size (I12).
 const MAX_SHARD_THREADS: usize = 256;

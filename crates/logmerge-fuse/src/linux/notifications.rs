@@ -5,11 +5,11 @@ use std::os::fd::{AsRawFd, BorrowedFd};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
+use logmerge_adapter::port::POLL_INTERVAL;
 use logmerge_fs::InodeNumber;
 
 use crate::linux::blocking::spawn_unqueued;
 use crate::linux::process::{Sleep, identify_sleep};
-use logmerge_adapter::port::POLL_INTERVAL;
 
 const FUSE_NOTIFY_INVAL_INODE: u32 = 2;
 const FUSE_NOTIFY_STORE: u32 = 4;

@@ -6,6 +6,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use logmerge_adapter::DirectoryLocations;
+use logmerge_adapter::port::{Location, MoveError, RootPath};
 use logmerge_fs::{InodeNumber, MAX_NAME_BYTES};
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, renameat_with};
 use rustix::io::Errno;
@@ -17,8 +19,6 @@ use rustix::thread::{UnshareFlags, unshare_unsafe};
 
 use super::dentry_paths::resolve_path;
 use super::{OwnMount, run_without_descriptors};
-use logmerge_adapter::DirectoryLocations;
-use logmerge_adapter::port::{Location, MoveError, RootPath};
 
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 

@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use logmerge_adapter::port::InodeUse;
 use logmerge_fs::InodeNumber;
 use parking_lot::Mutex;
 use rustix::fs::{AtFlags, Statx, StatxFlags};
 use tokio::time::timeout;
 
 use super::{OwnMount, identify_file};
-use logmerge_adapter::port::InodeUse;
 
 const REQUESTS_PER_ATTEMPT: usize = 4;
 /// Each read of `/proc/locks` can wait for an RCU grace period.

@@ -25,6 +25,9 @@ use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
 use fuser::{INodeNo, ReplyEntry};
+use logmerge_adapter::DirectoryLocations;
+use logmerge_adapter::port::{ALIAS_DIRECTORY, GENERATION, InodeUse, build_placeholder_attributes};
+use logmerge_adapter::sharded::Sharded;
 use logmerge_fs::{FileType, InodeNumber, MAX_NAME_BYTES};
 use logmerge_runtime::HashMap;
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
@@ -34,9 +37,6 @@ use tokio::runtime::Handle;
 use crate::linux::blocking::spawn_unqueued;
 use crate::linux::convert::{from_node_id, to_fuse_attributes};
 use crate::own_mount::dentry_paths::enter_root;
-use logmerge_adapter::DirectoryLocations;
-use logmerge_adapter::port::{ALIAS_DIRECTORY, GENERATION, InodeUse, build_placeholder_attributes};
-use logmerge_adapter::sharded::Sharded;
 
 /// Too long to be the name of a file. Random, because the kernel shows the cached dentry to any caller that names it.
 static ALIAS_DIRECTORY_NAME: LazyLock<String> =

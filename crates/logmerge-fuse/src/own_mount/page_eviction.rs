@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
 
+use logmerge_adapter::port::UNBOUNDED_BYTES;
 use logmerge_runtime::HashSet;
 use procfs::process::{MemoryMap, Process, all_processes};
 use rustix::fs::{Advice, AtFlags, CWD, StatxFlags};
@@ -15,7 +16,6 @@ use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::OwnMount;
 use super::mount_paths::list_paths;
-use logmerge_adapter::port::UNBOUNDED_BYTES;
 
 /// `MADV_PAGEOUT` skips a page in another CPU's LRU batch, which the `POSIX_FADV_DONTNEED` of the first pass drains.
 const PASS_COUNT: usize = 2;

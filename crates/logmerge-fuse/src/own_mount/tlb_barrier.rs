@@ -14,6 +14,7 @@ use std::process::Stdio;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use logmerge_adapter::port::{InodeUse, PageCommand};
 use logmerge_fs::InodeNumber;
 use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
@@ -22,7 +23,6 @@ use tokio::process::{ChildStdin, ChildStdout, Command};
 
 use crate::linux::own_executable::build_own_command;
 use crate::own_mount::OwnMount;
-use logmerge_adapter::port::{InodeUse, PageCommand};
 
 /// An argument with which [`mount`](crate::mount) runs the current executable, which must then call [`run_tlb_barriers`].
 pub const TLB_BARRIER_ARGUMENT: &str = "mount-tlb-barrier";

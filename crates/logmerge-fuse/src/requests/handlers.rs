@@ -7,12 +7,13 @@ use std::path::Path;
 use std::sync::atomic::Ordering;
 
 use fuser::*;
-use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
-use tokio_util::sync::CancellationToken;
-
 use logmerge_adapter::RequestKind::{
     Background, Interruptible, Mutation, Ordinary, Removal, Uninterruptible, Unrestricted,
 };
+use logmerge_adapter::port::{self, LOCK_XATTR_NAME, OpenMode, SeekTarget, WriteRequest};
+use logmerge_adapter::{Context, LockChange, RESUME_XATTR_NAME, WaitingChange};
+use logmerge_fs::{Bytes, Error, FileLock, InodeNumber, RenameMode, XattrMode};
+use tokio_util::sync::CancellationToken;
 
 use super::RequestHandler;
 use super::replies::*;
@@ -22,8 +23,6 @@ use crate::linux::convert::{
 use crate::mount_process::{PROCESS_XATTR_NAME, describe_own_process};
 use crate::own_mount::send_alias_directory;
 use crate::session::negotiate::negotiate_features;
-use logmerge_adapter::port::{self, LOCK_XATTR_NAME, OpenMode, SeekTarget, WriteRequest};
-use logmerge_adapter::{Context, LockChange, RESUME_XATTR_NAME, WaitingChange};
 
 impl RequestHandler {
     /// Called for a request other than a WRITE, whose sender holds the kernel's lock of the inode. Keep the second part while it waits.
@@ -35,7 +34,7 @@ impl RequestHandler {
     fn forget_inodes(&self, lookup_counts: impl IntoIterator<Item = (INodeNo, u64)>) {
         let running_request = self.port.threads.begin_request(0);
         for (node_id, lookup_count) in lookup_counts {
-            self.state.names.forget_inode(self.to_inode(node_id), lookup_count);
+            self.state.forget_inode(self.to_inode(node_id), lookup_count);
         }
         self.port.threads.finish_request(running_request);
     }
@@ -50,7 +49,7 @@ impl RequestHandler {
     ) {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         self.respond(Removal, request, reply, send_empty, |context| async move {
-            context.remove_entry(parent, &name, is_directory).await
+            context.remove_entry(&context.caller, parent, &name, is_directory).await
         });
     }
 
@@ -103,7 +102,7 @@ impl Filesystem for RequestHandler {
         }
         // After an error, the kernel would unhash the dentry and detach the mounts below it.
         self.respond(Unrestricted, request, reply, send_lookup, |context| async move {
-            context.names.lookup_entry(&context.caller, parent, &name).await
+            context.lookup_entry(&context.caller, parent, &name).await
         });
     }
 
@@ -155,7 +154,15 @@ impl Filesystem for RequestHandler {
         let changes = to_attribute_changes(changes, clear_setid);
         self.respond(Mutation, request, reply, send_assignment, |context| async move {
             let _lock_holder = lock_holder;
-            context.change_attributes(inode, handle.map(from_fuse_handle), changes).await
+            context
+                .change_attributes(
+                    &context.caller,
+                    context.request_id,
+                    inode,
+                    handle.map(from_fuse_handle),
+                    changes,
+                )
+                .await
         });
     }
 
@@ -182,7 +189,7 @@ impl Filesystem for RequestHandler {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         let (file_type, options) = (from_fuse_file_type(file_type), to_create_options(mode, umask, owner));
         self.respond(Mutation, request, reply, send_entry, |context| async move {
-            context.names.create_node(&context.caller, (parent, &name), file_type, device, options).await
+            context.create_node(&context.caller, (parent, &name), file_type, device, options).await
         });
     }
 
@@ -200,7 +207,6 @@ impl Filesystem for RequestHandler {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         self.respond(Mutation, request, reply, send_entry, |context| async move {
             context
-                .names
                 .create_directory(&context.caller, (parent, &name), to_create_options(mode, umask, owner))
                 .await
         });
@@ -226,7 +232,7 @@ impl Filesystem for RequestHandler {
     ) {
         let (parent, name, target) = (self.to_inode(parent), name.to_owned(), target.to_owned());
         self.respond(Mutation, request, reply, send_entry, |context| async move {
-            context.names.create_symlink(&context.caller, (parent, &name), &target, to_owner(owner)).await
+            context.create_symlink(&context.caller, (parent, &name), &target, to_owner(owner)).await
         });
     }
 
@@ -251,7 +257,7 @@ impl Filesystem for RequestHandler {
         let (from, to) =
             ((self.to_inode(parent), name.to_owned()), (self.to_inode(new_parent), new_name.to_owned()));
         self.respond(Removal, request, reply, send_empty, |context| async move {
-            context.rename_entry(from, to, mode).await
+            context.rename_entry(&context.caller, from, to, mode).await
         });
     }
 
@@ -260,7 +266,7 @@ impl Filesystem for RequestHandler {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         self.respond(Mutation, request, reply, send_link, |context| async move {
             let _lock_holder = lock_holder;
-            context.link_inode(inode, parent, &name).await
+            context.link_inode(&context.caller, context.request_id, inode, (parent, &name)).await
         });
     }
 
@@ -276,7 +282,7 @@ impl Filesystem for RequestHandler {
         let is_mutation = flags.acc_mode() != OpenAccMode::O_RDONLY || flags.0 & libc::O_TRUNC != 0;
         let kind = if is_mutation { Mutation } else { Ordinary };
         self.respond(kind, request, reply, send_opened, |context| async move {
-            context.open_file(inode, port::OpenFlags(flags.0)).await
+            context.open_file(&context.caller, inode, port::OpenFlags(flags.0)).await
         });
     }
 
@@ -296,7 +302,9 @@ impl Filesystem for RequestHandler {
         let (parent, name) = (self.to_inode(parent), name.to_owned());
         let options = to_create_options(mode, umask, owner);
         self.respond(Mutation, request, reply, send_created, |context| async move {
-            context.create_file((parent, &name), options, port::OpenFlags(flags.0), clear_setid).await
+            context
+                .create_file(&context.caller, (parent, &name), options, port::OpenFlags(flags.0), clear_setid)
+                .await
         });
     }
 
@@ -314,10 +322,7 @@ impl Filesystem for RequestHandler {
     ) {
         let (parent, options) = (self.to_inode(parent), to_create_options(mode, umask, owner));
         self.respond(Mutation, request, reply, send_created, |context| async move {
-            context
-                .names
-                .create_unnamed_file(&context.caller, parent, options, port::OpenFlags(flags.0))
-                .await
+            context.create_unnamed_file(&context.caller, parent, options, port::OpenFlags(flags.0)).await
         });
     }
 
@@ -480,17 +485,14 @@ impl Filesystem for RequestHandler {
     fn opendir(&self, request: &Request, inode: INodeNo, _: OpenFlags, reply: ReplyOpen) {
         let inode = self.to_inode(inode);
         self.respond(Ordinary, request, reply, send_opened, |context| async move {
-            Ok((context.names.open_directory(&context.caller, inode).await?, OpenMode::default()))
+            Ok((context.open_directory(&context.caller, inode).await?, OpenMode::default()))
         });
     }
 
     fn readdir(&self, request: &Request, _: INodeNo, handle: FileHandle, offset: u64, reply: ReplyDirectory) {
         let capacity_bytes = reply.remaining_capacity();
         self.respond(Ordinary, request, reply, send_listing, |context| async move {
-            context
-                .names
-                .read_directory(&context.caller, from_fuse_handle(handle), offset, capacity_bytes)
-                .await
+            context.read_directory(&context.caller, from_fuse_handle(handle), offset, capacity_bytes).await
         });
     }
 
@@ -555,7 +557,6 @@ impl Filesystem for RequestHandler {
                     describe_own_process().ok_or(Error::from_errno(libc::ENODATA))?.into(),
                 ));
             }
-
             Ok((capacity, context.get_xattr(inode, &name).await?))
         });
     }
@@ -576,7 +577,7 @@ impl Filesystem for RequestHandler {
         let (inode, lock_holder) = self.record_inode_lock(inode);
         self.respond(Mutation, request, reply, send_empty, |context| async move {
             let _lock_holder = lock_holder;
-            context.attributes.remove_xattr(&context.caller, inode, &name).await
+            context.remove_xattr(&context.caller, inode, &name).await
         });
     }
 

@@ -8,29 +8,27 @@ mod future_slots;
 mod handlers;
 mod replies;
 
+use std::io;
+use std::mem::ManuallyDrop;
+use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-use fuser::{Errno, INodeNo, Request, RequestId};
+use fuser::{Config, Errno, INodeNo, Request, RequestId, Session, SessionACL};
 use futures::future::Either;
+use logmerge_adapter::sharded::Sharded;
+use logmerge_adapter::{Context, MountState, RequestKind, port, run_and_commit, run_until_aborted};
 use logmerge_fs::{Caller, Error, InodeNumber, Result};
 use logmerge_runtime::{Counter, HashMap, poll_woken_futures, spawn_when_woken};
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
 use self::future_slots::poll_once;
-
 use crate::linux::convert::from_node_id;
 use crate::linux::process::ThreadStatus;
 use crate::linux::request_buffer::populate_request_buffer;
 use crate::port::LinuxPort;
 use crate::session::block_mount::mount_on_loop_device;
 use crate::session::device_commits::DeviceCommits;
-use fuser::{Config, Session, SessionACL};
-use logmerge_adapter::sharded::Sharded;
-use logmerge_adapter::{Context, MountState, RequestKind, port, run_and_commit, run_until_aborted};
-use std::io;
-use std::mem::ManuallyDrop;
-use std::os::fd::OwnedFd;
 
 pub trait ErrorReply: Send + 'static {
     fn send_error(self, errno: Errno);

@@ -7,12 +7,12 @@ use fuser::{
     Errno, FopenFlags, INodeNo, LockType, ReplyAttr, ReplyCreate, ReplyData, ReplyDirectory, ReplyEmpty,
     ReplyEntry, ReplyLock, ReplyOpen, ReplyStatfs, ReplyWrite, ReplyXattr,
 };
+use logmerge_adapter::port::GENERATION;
+use logmerge_adapter::{AssignmentReply, AttributeReply, CreationReply, LookupReply, OpenReply};
 use logmerge_fs::{Attributes, Bytes, DirectoryEntry, FileLock, MAX_NAME_BYTES, Usage};
 
 use super::ErrorReply;
 use crate::linux::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
-use logmerge_adapter::port::GENERATION;
-use logmerge_adapter::{AssignmentReply, AttributeReply, CreationReply, LookupReply, OpenReply};
 
 /// About the space of an empty file in a log tree.
 const NEW_INODE_BYTES: u64 = 128;

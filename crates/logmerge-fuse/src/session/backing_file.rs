@@ -7,11 +7,11 @@ use std::os::fd::{AsRawFd, OwnedFd};
 use std::time::Duration;
 
 use fuser::*;
+use logmerge_adapter::port::build_placeholder_attributes;
 use logmerge_fs::InodeNumber;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
 
 use crate::linux::convert::to_fuse_attributes;
-use logmerge_adapter::port::build_placeholder_attributes;
 
 /// `losetup` and `mount -o loop` read the attributes of every backing file, and must not wait for this process.
 const ATTRIBUTE_TTL: Duration = Duration::from_secs(u32::MAX as u64);

@@ -4,13 +4,13 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
+use logmerge_adapter::MountState;
 use rustix::fs::{MemfdFlags, memfd_create};
 use tokio::runtime::Handle;
+use tokio_util::sync::CancellationToken;
 
 use crate::session::block_mount::{FILE_SYSTEM_NAME, attach_loop_device};
 use crate::session::device_commits::{DeviceCommits, is_syncfs_unsupported};
-use logmerge_adapter::MountState;
-use tokio_util::sync::CancellationToken;
 
 impl DeviceCommits {
     /// Creates the node of the mount's loop device in `node_directory`. Returns that device if it is an empty one. Blocks.

@@ -11,6 +11,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
+use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
 use logmerge_fs::InodeNumber;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -18,7 +19,6 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::process::DEVICE;
 use crate::linux::notifications::{BlockingDetector, drop_pages};
-use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
 
 /// Each locked or modified page blocks one until the mount process answers.
 const MAX_WORKER_COUNT: u32 = 8192;

@@ -5,6 +5,7 @@ use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::{sleep, timeout};
@@ -17,7 +18,6 @@ use super::timer::{ExpiryTimer, read_clock};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::linux::notifications::{is_connected, raise_size};
 use crate::linux::process::is_suspended;
-use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
 
 // SAFETY: no thread that uses the standard output closes it.
 pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };

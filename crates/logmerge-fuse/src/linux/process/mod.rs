@@ -8,6 +8,7 @@ mod system_call;
 
 use std::io;
 
+use logmerge_adapter::port::{KernelPath, KernelStack};
 use procfs::FromRead;
 use procfs::process::{Process, Stat, Status};
 use rustix::thread::CapabilitySet;
@@ -18,7 +19,6 @@ pub use self::progress::{
     list_descendant_threads,
 };
 pub use self::system_call::{ReadArguments, SystemCall, WriteArguments};
-use logmerge_adapter::port::{KernelPath, KernelStack};
 
 /// Enough for `stat`, and for the innermost 64 frames, which is all that `stack` has.
 const USUAL_FILE_BYTES: usize = 4096;

@@ -2,11 +2,11 @@
 
 use std::time::{Duration, Instant};
 
+use logmerge_adapter::port::Progress;
 use logmerge_runtime::HashSet;
 use procfs::process::{Process, Schedstat};
 
 use super::{KernelFunctions, SystemCall, ThreadStatistics, ThreadStatus, parse_thread_file};
-use logmerge_adapter::port::Progress;
 
 /// In clock ticks. CPU times are rounded down, so a rise of the sum of two by this much is at least one whole tick.
 const MIN_PROGRESS_TICKS: u64 = 3;

@@ -4,10 +4,10 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
+use logmerge_adapter::port::{EndRelativeRange, POLL_INTERVAL};
 use procfs::process::Process;
 
 use super::read_thread_file;
-use logmerge_adapter::port::{EndRelativeRange, POLL_INTERVAL};
 
 /// How long a request waits for its sender to sleep.
 const MAX_POLL_COUNT: usize = 10_000;
@@ -84,7 +84,7 @@ pub struct LockArguments {
     address: u64,
 }
 
-/// This process may not trace the thread.
+/// The thread has exited or has not slept, or a security module hides it.
 pub struct Untraceable;
 
 impl SystemCall {

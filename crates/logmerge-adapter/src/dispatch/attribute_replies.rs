@@ -1,0 +1,144 @@
+//! Replies with attributes, whose size, permissions and link count the kernel applies together or discards together.
+
+use logmerge_fs::{Attributes, CheckedItem, FileSystem, InodeNumber, Result};
+
+use super::state::MountState;
+use crate::pages::cache::{AttributeUse, RequestGuard};
+use crate::port::{CancellableReply, FileHandle, RequestId};
+
+/// The contents of a reply to LOOKUP, GETATTR or CREATE. Must be dropped after that has been written.
+pub struct AttributeReply {
+    pub attributes: Attributes,
+    _guard: Option<RequestGuard>,
+}
+
+impl AttributeReply {
+    pub fn new(attributes: Attributes) -> Self {
+        Self { attributes, _guard: None }
+    }
+}
+
+impl MountState {
+    /// Runs a GETATTR without a handle, which may be the start of a path walk.
+    pub(super) async fn get_walk_attributes(
+        &self,
+        caller: &FileSystem,
+        request_id: RequestId,
+        inode: InodeNumber,
+    ) -> Result<AttributeReply> {
+        self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await?;
+        self.directories.wait_for_moved_children(caller.caller().id, inode).await;
+        let found_type = self.names.thread_replies.record_getattr(caller.caller().id, inode);
+        let result = self.read_requested_attributes(caller, inode).await.or_else(|error| {
+            self.names.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)
+        });
+        if let Err(error) = &result
+            && let Some(reply) =
+                Box::pin(self.build_discarded_reply(caller.caller().id, inode, found_type, error)).await
+        {
+            return Ok(reply);
+        }
+        let reply = result?;
+        self.names.thread_replies.record_attributes(
+            caller.caller(),
+            CheckedItem::Inode(inode),
+            (!self.attributes.has_failed_refresh(inode)).then_some(reply.attributes),
+        );
+        self.directories.wait_for_dentry_exchange(inode).await;
+        Ok(reply)
+    }
+
+    async fn read_requested_attributes(
+        &self,
+        caller: &FileSystem,
+        inode: InodeNumber,
+    ) -> Result<AttributeReply> {
+        let thread_id = caller.caller().id;
+        let usage = match self.port.get_use(thread_id) {
+            Some(usage) if !usage.is_refresh => AttributeUse::OwnLookup,
+            _ if self.port.is_own_thread(thread_id) => AttributeUse::OwnRefresh,
+            _ => AttributeUse::Stat,
+        };
+        self.read_attributes(caller, inode, usage).await
+    }
+
+    pub(super) async fn read_attributes(
+        &self,
+        caller: &FileSystem,
+        inode: InodeNumber,
+        usage: AttributeUse,
+    ) -> Result<AttributeReply> {
+        let (mut attributes, is_complete) = caller.get_attributes_for_walk(inode, false).await?;
+        if !is_complete
+            && usage == AttributeUse::Stat
+            && self.attributes.directory_time_policy.should_lock_time(inode, caller, &*self.port)
+        {
+            (attributes, _) = caller.get_attributes_for_walk(inode, true).await?;
+        }
+        let mut reply = AttributeReply::new(attributes);
+        self.prepare_attribute_reply(caller.caller().id, &mut reply, usage, true).await;
+        Ok(reply)
+    }
+
+    /// Called before each LOOKUP or GETATTR reply. `is_reachable` is false if the reply may create the inode's only dentry.
+    pub(super) async fn prepare_attribute_reply(
+        &self,
+        thread_id: u32,
+        reply: &mut AttributeReply,
+        usage: AttributeUse,
+        is_reachable: bool,
+    ) {
+        if !self.files.caches.try_cache_attributes(&reply.attributes) {
+            self.attributes.permissions.track_inode(reply.attributes.inode);
+            reply._guard = Box::pin(self.files.caches.prepare_uncached_attributes(
+                &mut reply.attributes,
+                usage,
+                thread_id,
+            ))
+            .await;
+        }
+        self.attributes.prune_evicted_owners();
+        if is_reachable {
+            self.attributes.refresh_permissions(thread_id, &reply.attributes, true).await;
+        } else {
+            // The GETATTR of the next permission check runs the refresh.
+            self.attributes.permissions.record_reply(&reply.attributes);
+        }
+        self.attributes.protect_link_count(thread_id, &mut reply.attributes, true).await;
+    }
+
+    /// Called before each CREATE and TMPFILE reply.
+    pub(super) async fn prepare_created_attributes(&self, thread_id: u32, reply: &mut AttributeReply) {
+        self.attributes.prune_evicted_owners();
+        self.attributes.permissions.record_reply(&reply.attributes);
+        self.attributes.protect_link_count(thread_id, &mut reply.attributes, false).await;
+    }
+
+    /// Answers a GETATTR with a handle. The watchdog leaves the kernel's size unchanged for at least 1/8 of the lease after the
+    /// reply, wherever this process is stopped.
+    pub(super) async fn send_true_size(
+        &self,
+        caller: &FileSystem,
+        request_id: RequestId,
+        inode: InodeNumber,
+        handle: FileHandle,
+    ) -> Result<()> {
+        let (thread_id, mut is_sent) = (caller.caller().id, false);
+        while !is_sent {
+            let phase = self.port.get_phase();
+            let read_attributes = async {
+                let guard = self.files.prepare_size_read(handle, thread_id).await?;
+                Ok((self.read_attributes(caller, inode, AttributeUse::SizeRead).await?, guard))
+            };
+            let result: Result<_> = read_attributes.await;
+            if result.is_err() {
+                // An open file that was deleted during a fence gives `EIO`, not `ESTALE`.
+                self.files.get_file(caller, handle)?.get_size().await?;
+            }
+            let (reply, _guard) = result?;
+            is_sent =
+                self.port.try_send_reply(phase, request_id, CancellableReply::Attributes(&reply.attributes));
+        }
+        Ok(())
+    }
+}
