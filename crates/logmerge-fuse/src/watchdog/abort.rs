@@ -15,8 +15,8 @@ use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, PidfdFlags, pidfd_open};
 
 use super::WATCHDOG_ARGUMENT;
+use super::child::{detach_from_signals, wait_for_exit};
 use super::memory::{SharedMemory, SharedState};
-use super::process::{detach_from_signals, wait_for_exit};
 use crate::linux::detached_mount::create_detached_mount;
 use crate::linux::own_executable::build_own_command;
 use crate::linux::process::{ThreadStatistics, ThreadStatus};

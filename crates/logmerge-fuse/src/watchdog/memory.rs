@@ -9,10 +9,15 @@ use std::time::Duration;
 use logmerge_fs::InodeNumber;
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
+use rustix::time::{ClockId, clock_gettime};
 
 /// The files that can be open for reading at once (I12). Only used slots occupy memory.
 pub const SLOT_COUNT: usize = 1 << 22;
 const REPLY_ERROR_COUNT: usize = 256;
+
+pub fn read_clock() -> Duration {
+    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("a monotonic clock is not negative")
+}
 
 #[repr(C)]
 pub struct Slot {
@@ -69,7 +74,7 @@ impl SharedState {
     }
 
     pub fn has_expired(&self) -> bool {
-        self.get_expiry() <= super::timer::read_clock()
+        self.get_expiry() <= read_clock()
     }
 
     pub fn get_device(&self) -> (u32, u32) {

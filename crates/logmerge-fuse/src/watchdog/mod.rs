@@ -11,6 +11,7 @@
 //! It repeats 2 and 3 when the mount process exits. See `journal/lease-expiry.md`.
 
 mod abort;
+mod child;
 mod memory;
 mod pages;
 mod process;
@@ -35,9 +36,9 @@ use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
-use self::memory::{SLOT_COUNT, SharedMemory};
+use self::memory::{SLOT_COUNT, SharedMemory, read_clock};
 pub use self::process::run_watchdog;
-use self::timer::{ExpiryTimer, read_clock};
+use self::timer::ExpiryTimer;
 use crate::linux::notifications::is_connected;
 use crate::linux::own_executable::build_own_command;
 use crate::own_mount::identify_file;

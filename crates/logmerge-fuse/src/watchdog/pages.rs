@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::process::DEVICE;
+use super::child::DEVICE;
 use crate::linux::notifications::{BlockingDetector, drop_pages};
 
 /// Each locked or modified page blocks one until the mount process answers.

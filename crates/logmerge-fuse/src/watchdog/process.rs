@@ -1,7 +1,7 @@
 //! The watchdog process. Its standard input is the shared memory, and its standard output is a FUSE device.
 
 use std::io::{self, Write};
-use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::OwnedFd;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
@@ -12,39 +12,20 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::abort::{ABORT_PROCESS_NAME, open_abort_file, run_abort_process};
-use super::memory::{SharedMemory, SharedState, Slot};
+use super::child::{DEVICE, PARENT_EXIT_SIGNAL, build_signal_set, detach_from_signals, wait_for_exit};
+use super::memory::{SharedMemory, SharedState, Slot, read_clock};
 use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
-use super::timer::{ExpiryTimer, read_clock};
+use super::timer::ExpiryTimer;
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::linux::notifications::{is_connected, raise_size};
 use crate::linux::process::is_suspended;
 
-// SAFETY: no thread that uses the standard output closes it.
-pub const DEVICE: BorrowedFd<'static> = unsafe { BorrowedFd::borrow_raw(libc::STDOUT_FILENO) };
-const PARENT_EXIT_SIGNAL: Signal = Signal::USR1;
 const FUSE_NOTIFY_RESEND: i32 = 7;
 const RESUMPTIONS_PER_LEASE: u32 = 80;
 /// The time in which a thread that has found the last page reads the size: 250 ms by default.
 const IDLE_PERIODS_PER_LEASE: u32 = 40;
 const RAISE_BATCH_LENGTH: usize = 256;
 const MAX_RAISING_THREAD_COUNT: usize = 64;
-
-fn build_signal_set(signals: &[Signal]) -> libc::sigset_t {
-    // SAFETY: zeros are the empty set, and `sigaddset` only writes to it.
-    unsafe {
-        let mut set = std::mem::zeroed();
-        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut set, signal.as_raw()));
-        set
-    }
-}
-
-/// Runs between `fork` and `exec`. Signals to the process group or the service of the mount must not stop the new process.
-pub fn detach_from_signals() -> io::Result<()> {
-    let signals = build_signal_set(&[PARENT_EXIT_SIGNAL, Signal::TERM, Signal::INT, Signal::HUP]);
-    // SAFETY: `signals` is a valid set.
-    unsafe { libc::sigprocmask(libc::SIG_BLOCK, &signals, std::ptr::null_mut()) };
-    Ok(rustix::process::setsid().map(drop)?)
-}
 
 /// Runs between `fork` and `exec` of the watchdog.
 pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
@@ -93,13 +74,6 @@ fn raise_priority() {
     let _ = rustix::process::setpriority_process(None, NICE_VALUE);
     // With autogroups, the value above counts only within this process's own session.
     let _ = std::fs::write("/proc/self/autogroup", NICE_VALUE.to_string());
-}
-
-/// Returns whether every thread of `process`, a pidfd, has exited within `timeout`.
-pub fn wait_for_exit(process: &OwnedFd, timeout: Option<Duration>) -> bool {
-    let mut entry = libc::pollfd { fd: process.as_raw_fd(), events: libc::POLLIN, revents: 0 };
-    // SAFETY: the pointer is to one valid entry.
-    unsafe { libc::poll(&mut entry, 1, timeout.map_or(-1, |timeout| timeout.as_millis() as i32)) > 0 }
 }
 
 /// Returns `None` if the mount process has exited.

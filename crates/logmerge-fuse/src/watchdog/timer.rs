@@ -2,19 +2,13 @@
 
 use std::io;
 use std::os::fd::OwnedFd;
-use std::time::Duration;
 
 use rustix::time::{
-    ClockId, Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, clock_gettime, timerfd_create,
-    timerfd_settime,
+    Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, timerfd_create, timerfd_settime,
 };
 use tokio::io::unix::AsyncFd;
 
 use super::memory::SharedState;
-
-pub fn read_clock() -> Duration {
-    Duration::try_from(clock_gettime(ClockId::Boottime)).expect("a monotonic clock is not negative")
-}
 
 pub struct ExpiryTimer(AsyncFd<OwnedFd>);
 
