@@ -24,6 +24,7 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use logmerge_check::history::Record;
+use logmerge_runtime::LockPredictorKind;
 use logmerge_testkit::{ClusterOptions, NodeId, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
@@ -76,8 +77,15 @@ pub struct SeedReport {
 
 /// Panics on any violation.
 pub fn run_seed(seed: u64) -> SeedReport {
+    run_seed_with_predictor(seed, LockPredictorKind::default())
+}
+
+/// Like [`run_seed`], with `lock_predictor` in every client.
+pub fn run_seed_with_predictor(seed: u64, lock_predictor: LockPredictorKind) -> SeedReport {
     let mut random = Random::seed_from_u64(seed);
-    Simulation::run(generate_options(seed, &mut random), async move |simulation| {
+    let mut options = generate_options(seed, &mut random);
+    options.settings.lock_predictor = lock_predictor;
+    Simulation::run(options, async move |simulation| {
         let Simulation { scheduler, cluster, history } = simulation;
         tokio::select! {
             biased;

@@ -5,7 +5,8 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
-use logmerge_simulation::{run_fence_seed, run_seed};
+use logmerge_runtime::LockPredictorKind;
+use logmerge_simulation::{run_fence_seed, run_seed, run_seed_with_predictor};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -17,6 +18,10 @@ enum Suite {
     General,
     /// Episodes around one fence each, with every result checked against the reference model
     Fences,
+    /// `general`, with clients that request and release only the required locks
+    NoPredictor,
+    /// `general`, with clients that choose further locks to request and release at random
+    RandomPredictor,
 }
 
 /// Simulate a cluster under load and faults, and check its promises. RUST_LOG=info prints the nodes' logs.
@@ -38,6 +43,8 @@ fn main() -> ExitCode {
     let run_seed = match suite {
         Suite::General => run_seed,
         Suite::Fences => run_fence_seed,
+        Suite::NoPredictor => |seed| run_seed_with_predictor(seed, LockPredictorKind::None),
+        Suite::RandomPredictor => |seed| run_seed_with_predictor(seed, LockPredictorKind::Random),
     };
     let job_count = jobs.or(std::thread::available_parallelism().ok()).map_or(1, NonZeroUsize::get);
     // Each failure is printed with its seed instead.

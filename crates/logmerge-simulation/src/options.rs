@@ -58,6 +58,7 @@ pub(crate) fn generate_process_settings(configured: &Settings, random: &mut Rand
         lease: choose_value(random, &[LEASE / 3, LEASE, LEASE * 4 / 3]),
         // The fault injector reads this from the configuration.
         store_failure_timeout: configured.store_failure_timeout,
+        lock_predictor: configured.lock_predictor,
         ..generate_settings(random)
     }
 }
