@@ -2,15 +2,13 @@
 //!
 //! The copy survives a fence. The report of the next registration reclaims it, and the answer lists the locks that are lost.
 
+use logmerge_format::ClientId;
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, RequestId, ServerAdvisoryMessage,
+    AdvisoryAction, AdvisoryLock, AdvisoryLockSet, ClientAdvisoryMessage, RequestId,
 };
-use tokio::sync::oneshot;
 
-use crate::client::Shared;
-use crate::session::stream::PendingRequest;
-use crate::state::State;
-use crate::{Client, ClientError};
+use crate::ClientError;
+use crate::session::PendingRequest;
 
 /// Bounds the size of the client's report, and the time for which the leader applies it. Concurrent requests can exceed it slightly.
 pub(crate) const MAX_ADVISORY_LOCKS: usize = 1 << 18;
@@ -25,35 +23,13 @@ pub(crate) struct LockAttempt {
     is_awaited: bool,
 }
 
-/// Ends its [`LockAttempt`] when dropped, and cancels the request unless the caller has taken the answer.
-struct AttemptGuard<'a> {
-    shared: &'a Shared,
-    request_id: RequestId,
-    reply: oneshot::Receiver<Option<AdvisoryLock>>,
-    /// A grant turns a write lock of the owner into a read lock.
-    is_downgrade: bool,
-    is_answered: bool,
-}
-
-impl AttemptGuard<'_> {
-    /// Returns the conflicting lock, if any. Fails if the stream has ended.
-    async fn wait_for_reply(mut self) -> Result<Option<AdvisoryLock>, oneshot::error::RecvError> {
-        (&mut self.reply).await.inspect(|_| self.is_answered = true)
+impl LockAttempt {
+    pub fn request_id(&self) -> RequestId {
+        self.request_id
     }
-}
 
-impl Drop for AttemptGuard<'_> {
-    fn drop(&mut self) {
-        let mut state = self.shared.state.lock();
-        let attempt =
-            state.lock_attempts.extract_if(.., |attempt| attempt.request_id == self.request_id).next();
-        let attempt = attempt.expect("only its guard removes a lock attempt");
-        if attempt.is_awaited {
-            state.signals.state_changed.notify_waiters();
-        }
-        if !self.is_answered {
-            state.cancel_lock_attempt(attempt);
-        }
+    pub fn is_awaited(&self) -> bool {
+        self.is_awaited
     }
 }
 
@@ -67,13 +43,70 @@ fn intersect_locks(first: &AdvisoryLock, second: &AdvisoryLock) -> Option<Adviso
     })
 }
 
-impl State {
-    fn list_owner_locks(&self, lock: &AdvisoryLock) -> Vec<AdvisoryLock> {
-        self.advisory_locks.iter_owner_locks(*lock).collect()
+/// Survives a fence.
+#[derive(Default)]
+pub(crate) struct AdvisoryLocks {
+    held: AdvisoryLockSet,
+    /// The id under which `held` were held, until the next registration has reclaimed them.
+    fenced_client_id: Option<ClientId>,
+    attempts: Vec<LockAttempt>,
+}
+
+impl AdvisoryLocks {
+    pub fn held(&self) -> &AdvisoryLockSet {
+        &self.held
     }
 
-    fn check_lock_limit(&self, action: AdvisoryAction, lock: AdvisoryLock) -> Result<(), ClientError> {
-        if self.advisory_locks.len() >= MAX_ADVISORY_LOCKS && self.advisory_locks.adds_locks(action, lock) {
+    pub fn fenced_client_id(&self) -> Option<ClientId> {
+        self.fenced_client_id
+    }
+
+    /// Returns the state for the registration that follows that of `client_id`.
+    pub fn reset_registration(&mut self, client_id: Option<ClientId>) -> Self {
+        Self { fenced_client_id: client_id.or(self.fenced_client_id), ..std::mem::take(self) }
+    }
+
+    pub fn finish_reclaim(&mut self, lost_locks: &[AdvisoryLock]) {
+        self.fenced_client_id = None;
+        lost_locks.iter().for_each(|lock| self.held.apply_action(AdvisoryAction::Unlock, *lock));
+    }
+
+    /// Returns `false` if an attempt at `lock` must wait for the reclaim, or for an attempt that it then marks as awaited.
+    pub fn admit_attempt(&mut self, lock: &AdvisoryLock) -> bool {
+        if self.fenced_client_id.is_some() {
+            return false;
+        }
+        let Some(other) = self.attempts.iter_mut().find(|other| other.lock.overlaps_with_same_owner(lock))
+        else {
+            return true;
+        };
+        other.is_awaited = true;
+        false
+    }
+
+    pub fn add_attempt(&mut self, request_id: RequestId, lock: AdvisoryLock) {
+        self.attempts.push(LockAttempt { request_id, lock, replaced: None, is_awaited: false });
+    }
+
+    pub fn remove_attempt(&mut self, request_id: RequestId) -> LockAttempt {
+        let attempt = self.attempts.extract_if(.., |attempt| attempt.request_id == request_id).next();
+        attempt.expect("only its guard removes a lock attempt")
+    }
+
+    /// Call it when the leader has answered a request without a conflict.
+    pub fn apply_success(&mut self, request_id: RequestId, action: AdvisoryAction, lock: AdvisoryLock) {
+        if let Some(index) = self.attempts.iter().position(|attempt| attempt.request_id == request_id) {
+            self.attempts[index].replaced = Some(self.list_owner_locks(&lock));
+        }
+        self.held.apply_action(action, lock);
+    }
+
+    fn list_owner_locks(&self, lock: &AdvisoryLock) -> Vec<AdvisoryLock> {
+        self.held.iter_owner_locks(*lock).collect()
+    }
+
+    pub fn check_lock_limit(&self, action: AdvisoryAction, lock: AdvisoryLock) -> Result<(), ClientError> {
+        if self.held.len() >= MAX_ADVISORY_LOCKS && self.held.adds_locks(action, lock) {
             return Err(ClientError::TooManyLocks);
         }
         Ok(())
@@ -81,18 +114,21 @@ impl State {
 
     /// Leaves the owner what it holds whether or not the leader has granted the request. It needs no answer, which may depend on a
     /// confirmation that waits for the caller's close.
-    fn cancel_lock_attempt(&mut self, LockAttempt { request_id, lock, replaced, .. }: LockAttempt) {
-        self.remove_request(request_id);
+    pub fn cancel_attempt<'a>(
+        &mut self,
+        LockAttempt { request_id, lock, replaced, .. }: LockAttempt,
+        requests: impl Iterator<Item = &'a PendingRequest>,
+    ) -> Option<ClientAdvisoryMessage> {
         // `retained` could restore a lost lock at the leader.
         if self.fenced_client_id.is_some() {
-            return;
+            return None;
         }
-        for request in self.stream.iter().flat_map(|stream| stream.requests.values()) {
+        for request in requests {
             // The leader applies these first, and `retained` must not restore their locks.
             if let PendingRequest::Advisory(action @ AdvisoryAction::Unlock, unlocked, _) = request
                 && unlocked.overlaps_with_same_owner(&lock)
             {
-                self.advisory_locks.apply_action(*action, *unlocked);
+                self.held.apply_action(*action, *unlocked);
             }
         }
         let mut retained = Vec::from_iter(
@@ -102,204 +138,7 @@ impl State {
             let list_parts = |old| retained.iter().filter_map(move |held| intersect_locks(old, held));
             retained = replaced.iter().flat_map(list_parts).collect();
         }
-        self.advisory_locks.replace_range(lock, &retained);
-        self.send(ClientAdvisoryMessage::CancelLock { request_id, lock, retained });
-    }
-
-    pub fn apply_advisory_message(&mut self, message: ServerAdvisoryMessage) {
-        match message {
-            ServerAdvisoryMessage::Advisory { request_id, conflict } => {
-                if let Some(PendingRequest::Advisory(action, lock, reply)) = self.remove_request(request_id) {
-                    if conflict.is_none() {
-                        if let Some(index) =
-                            self.lock_attempts.iter().position(|attempt| attempt.request_id == request_id)
-                        {
-                            self.lock_attempts[index].replaced = Some(self.list_owner_locks(&lock));
-                        }
-                        self.advisory_locks.apply_action(action, lock);
-                    }
-                    reply.send(conflict).ok();
-                }
-            }
-            ServerAdvisoryMessage::AdvisoryLocksChanged(_) => {
-                self.signals.advisory_locks_changed.notify_waiters()
-            }
-            ServerAdvisoryMessage::ConfirmAdvisoryLocks { confirmation_id, inode } => {
-                self.stream
-                    .iter_mut()
-                    .for_each(|stream| stream.confirmations.push((confirmation_id, inode, false)));
-                self.signals.confirmation_requested.notify_one();
-            }
-        }
-    }
-}
-
-impl Shared {
-    /// Applies the answer to a report. Call it before the lease is renewed.
-    pub fn finish_lock_reclaim(&self, lost_locks: &[AdvisoryLock]) {
-        if let Some(listener) = self.get_listener().filter(|_| !lost_locks.is_empty()) {
-            listener.handle_lost_locks(lost_locks);
-        }
-        let mut state = self.state.lock();
-        state.fenced_client_id = None;
-        for lock in lost_locks {
-            state.advisory_locks.apply_action(AdvisoryAction::Unlock, *lock);
-            state.process.lost_lock_uids.insert(lock.uid);
-        }
-    }
-}
-
-impl Client {
-    /// Returns a lock that conflicts with `lock`.
-    pub async fn test_advisory_lock(&self, lock: AdvisoryLock) -> Result<Option<AdvisoryLock>, ClientError> {
-        self.apply_advisory_action(AdvisoryAction::Test, lock).await
-    }
-
-    /// Returns the first lock that the owner of `lock` holds in its range.
-    pub async fn find_own_advisory_lock(
-        &self,
-        lock: AdvisoryLock,
-    ) -> Result<Option<AdvisoryLock>, ClientError> {
-        // The leader's answer shows that no fence has ended the lock.
-        self.test_advisory_lock(lock).await?;
-        Ok(self.shared.state.lock().advisory_locks.iter_owner_locks(lock).next())
-    }
-
-    /// Returns a conflicting lock, or `None` on success. Dropping the future acquires nothing, but may complete a downgrade.
-    pub async fn try_acquire_advisory_lock(
-        &self,
-        lock: AdvisoryLock,
-    ) -> Result<Option<AdvisoryLock>, ClientError> {
-        self.prepare_conversion(lock).await?;
-        loop {
-            let attempt = self.start_lock_attempt(lock, true).await?;
-            if let Some(conflict) = self.finish_lock_attempt(attempt, lock).await? {
-                return Ok(conflict);
-            }
-        }
-    }
-
-    /// Waits until the lock is acquired (`true`) or `interrupt` completes (`false`). The future may be dropped like that of
-    /// [`Self::try_acquire_advisory_lock`].
-    pub async fn acquire_advisory_lock(
-        &self,
-        lock: AdvisoryLock,
-        interrupt: impl Future<Output = ()>,
-    ) -> Result<bool, ClientError> {
-        self.prepare_conversion(lock).await?;
-        let mut interrupt = std::pin::pin!(interrupt);
-        loop {
-            let changed = self.shared.signals.advisory_locks_changed.notified();
-            let attempt = tokio::select! {
-                biased;
-                attempt = self.start_lock_attempt(lock, false) => attempt?,
-                () = &mut interrupt => return Ok(false),
-            };
-            // A request in flight is not interrupted, so a call that meets no conflict never fails with `EINTR`.
-            if self.finish_lock_attempt(attempt, lock).await? == Some(None) {
-                return Ok(true);
-            }
-            tokio::select! {
-                biased;
-                () = &mut interrupt => return Ok(false),
-                () = changed => {}
-                // The leader fences a silent holder only if a request has met it since its last renewal.
-                () = tokio::time::sleep(self.shared.settings().lease / 2) => {}
-            }
-        }
-    }
-
-    /// Nothing is sent if the future is dropped.
-    async fn start_lock_attempt(
-        &self,
-        lock: AdvisoryLock,
-        confirms_conflict: bool,
-    ) -> Result<AttemptGuard<'_>, ClientError> {
-        self.shared.state.lock().check_lock_limit(AdvisoryAction::Lock, lock)?;
-        let try_send = |state: &mut State| {
-            if state.fenced_client_id.is_some() {
-                return None;
-            }
-            if let Some(other) =
-                state.lock_attempts.iter_mut().find(|other| other.lock.overlaps_with_same_owner(&lock))
-            {
-                other.is_awaited = true;
-                return None;
-            }
-            let (action, (sender, reply)) = (AdvisoryAction::Lock, oneshot::channel());
-            let request_id = state
-                .send_request(PendingRequest::Advisory(action, lock, sender), |request_id| {
-                    ClientAdvisoryMessage::Advisory { request_id, action, lock, confirms_conflict }
-                })?;
-            state.lock_attempts.push(LockAttempt { request_id, lock, replaced: None, is_awaited: false });
-            let is_downgrade = !lock.is_exclusive
-                && state.advisory_locks.iter_owner_locks(lock).any(|held| held.is_exclusive);
-            Some((request_id, reply, is_downgrade))
-        };
-        let (request_id, reply, is_downgrade) = self.shared.wait_until(try_send).await?;
-        Ok(AttemptGuard { shared: &self.shared, request_id, reply, is_downgrade, is_answered: false })
-    }
-
-    /// Returns the conflicting lock, if any, or `None` if the answer was lost and the request had no effect.
-    async fn finish_lock_attempt(
-        &self,
-        attempt: AttemptGuard<'_>,
-        lock: AdvisoryLock,
-    ) -> Result<Option<Option<AdvisoryLock>>, ClientError> {
-        let is_downgrade = attempt.is_downgrade;
-        let reply = attempt.wait_for_reply().await;
-        if reply.is_ok() || !is_downgrade {
-            return Ok(reply.ok());
-        }
-        // Another client may have a read lock by now, so the caller must not get a result that implies its write lock.
-        loop {
-            if let Ok(conflict) = self.start_lock_attempt(lock, true).await?.wait_for_reply().await {
-                return conflict.map_or(Ok(Some(None)), |_| Err(ClientError::IncompleteDowngrade));
-            }
-        }
-    }
-
-    /// As on Linux, an upgrade of a `flock` first drops the shared lock, so that two upgrades cannot deadlock.
-    async fn prepare_conversion(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
-        let has_other_type = |held: AdvisoryLock| held.is_exclusive != lock.is_exclusive;
-        let is_conversion =
-            self.shared.state.lock().advisory_locks.iter_owner_locks(lock).any(has_other_type);
-        if is_conversion && !lock.is_exclusive {
-            self.commit_before_release().await;
-        } else if is_conversion && lock.is_flock {
-            self.release_advisory_lock(lock).await?;
-        }
-        Ok(())
-    }
-
-    /// A replay could otherwise repeat a change that was made under the lock while the next holder relies on it.
-    async fn commit_before_release(&self) {
-        // `fsync` and the refusal of the uid report a loss.
-        self.commit().await.ok();
-    }
-
-    /// Sends nothing if the owner holds no lock in the range. Waits for no other request, since confirmations wait for releases.
-    pub async fn release_advisory_lock(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
-        let is_held = self.shared.state.lock().advisory_locks.iter_owner_locks(lock).next().is_some();
-        if is_held {
-            self.shared.state.lock().check_lock_limit(AdvisoryAction::Unlock, lock)?;
-            self.commit_before_release().await;
-            self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
-        }
-        Ok(())
-    }
-
-    async fn apply_advisory_action(
-        &self,
-        action: AdvisoryAction,
-        lock: AdvisoryLock,
-    ) -> Result<Option<AdvisoryLock>, ClientError> {
-        let create_message = |request_id| ClientAdvisoryMessage::Advisory {
-            request_id,
-            action,
-            lock,
-            confirms_conflict: true,
-        };
-        self.shared.call_leader(|reply| PendingRequest::Advisory(action, lock, reply), create_message).await
+        self.held.replace_range(lock, &retained);
+        Some(ClientAdvisoryMessage::CancelLock { request_id, lock, retained })
     }
 }

@@ -1,10 +1,13 @@
 //! Admission credit. Every uncommitted byte is covered by credit, which is returned after its commit.
 
+use std::time::Duration;
+
 use logmerge_rpc::messages::{ClientMessage, Credit, CreditKind, CreditRefusal};
+use logmerge_runtime::Settings;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::state::State;
+use crate::delivery::Delivery;
 
 const KINDS: [CreditKind; 3] = [CreditKind::Items, CreditKind::Data, CreditKind::Deletes];
 const MIN_REQUEST_BYTES: u64 = 256 << 10;
@@ -16,6 +19,9 @@ const MAX_RESERVATION_RENEWALS: u32 = 5;
 pub(crate) fn add_credit(total: &mut Credit, amount: Credit) {
     total.iter_mut().zip(amount).for_each(|(total, amount)| *total += amount);
 }
+
+/// The messages that the caller must send to the leader, in order.
+pub(crate) type CreditMessages = Vec<(ClientMessage, Delivery)>;
 
 #[derive(Default)]
 struct KindState {
@@ -34,12 +40,12 @@ struct KindState {
 #[derive(Default)]
 pub(crate) struct CreditAccount {
     /// Received and not spent.
-    pub available: Credit,
+    available: Credit,
     /// Of committed transactions. It is returned with the next lease renewal or credit request.
     committed: Credit,
     kinds: [KindState; 3],
     /// The leader has asked for all credit since its last grant, so returns are not deferred.
-    pub is_revoked: bool,
+    is_revoked: bool,
     /// The consecutive lease renewals at which `is_revoked` was set.
     revoked_renewal_count: u32,
 }
@@ -86,125 +92,122 @@ impl CreditAccount {
         self.kinds = Default::default();
     }
 
-    fn decay_request_sizes(&mut self) {
-        for state in self.kinds.iter_mut().filter(|state| state.desired_bytes > MIN_REQUEST_BYTES) {
-            state.desired_bytes /= 2;
-        }
+    pub fn is_revoked(&self) -> bool {
+        self.is_revoked
     }
-}
 
-impl State {
-    /// The receiver yields a refusal, or closes when the operation should run again. Returns `None` if there is
-    /// no stream.
-    pub fn wait_for_credit(
+    pub fn has_waiters(&self) -> bool {
+        self.kinds.iter().any(|state| !state.waiters.is_empty())
+    }
+
+    /// Moves `spent` to the open transaction, or back if it is negative.
+    pub fn spend_credit(&mut self, spent: [i64; 3]) {
+        self.available
+            .iter_mut()
+            .zip(spent)
+            .for_each(|(bytes, spent)| *bytes = bytes.strict_add_signed(-spent));
+    }
+
+    /// The credit that the client has received and not returned, given that of its `transactions`.
+    pub fn compute_held_credit(&self, transactions: impl Iterator<Item = Credit>) -> Credit {
+        let mut held = self.available;
+        transactions.chain([self.committed]).for_each(|credit| add_credit(&mut held, credit));
+        held
+    }
+
+    /// Whether a request for at most `needed_bytes` was refused for lack of space within `window`.
+    pub fn has_space_refusal(&self, kind: CreditKind, needed_bytes: u64, window: Duration) -> bool {
+        let refusal = self.kinds[kind as usize].space_refusal;
+        refusal.is_some_and(|(refused_bytes, time)| needed_bytes >= refused_bytes && time.elapsed() < window)
+    }
+
+    /// `waiter` gets a refusal, or is dropped when its operation should run again.
+    #[must_use]
+    pub fn add_waiter(
         &mut self,
         kind: CreditKind,
         needed_bytes: u64,
-    ) -> Option<oneshot::Receiver<CreditRefusal>> {
-        self.stream.as_ref()?;
-        let (sender, receiver) = oneshot::channel();
-        // A refusal can take three leases, and another client waits for every writeback of an invalidation.
-        if !self.process.invalidations.is_empty()
-            && let Some((refused_bytes, refusal_time)) = self.credit.kinds[kind as usize].space_refusal
-            && needed_bytes >= refused_bytes
-            && refusal_time.elapsed() < self.environment.settings.lease / 10
-        {
-            sender.send(CreditRefusal::NoSpace).ok();
-            return Some(receiver);
-        }
-        self.request_credit(kind, needed_bytes);
-        self.credit.kinds[kind as usize].waiters.push((needed_bytes, sender));
-        Some(receiver)
+        waiter: oneshot::Sender<CreditRefusal>,
+        settings: &Settings,
+    ) -> CreditMessages {
+        self.kinds[kind as usize].waiters.push((needed_bytes, waiter));
+        self.request_credit(kind, needed_bytes, settings)
     }
 
     /// Requests more of each kind that an operation has just spent and that runs low.
-    pub fn prefetch_credit(&mut self, spent: Credit) {
+    #[must_use]
+    pub fn prefetch_credit(&mut self, spent: Credit, settings: &Settings) -> CreditMessages {
+        let mut messages = Vec::new();
         for kind in KINDS {
-            if spent[kind as usize] > 0
-                && self.credit.needs_prefetch(kind, self.credit.available[kind as usize])
-            {
-                self.request_credit(kind, PREFETCH_REQUIRED_BYTES);
+            if spent[kind as usize] > 0 && self.needs_prefetch(kind, self.available[kind as usize]) {
+                messages.extend(self.request_credit(kind, PREFETCH_REQUIRED_BYTES, settings));
             }
         }
+        messages
     }
 
-    fn request_credit(&mut self, kind: CreditKind, required_bytes: u64) {
-        let state = &mut self.credit.kinds[kind as usize];
-        if state.requested_bytes.is_none() && self.stream.is_some() {
-            let max_bytes = self.environment.settings.dirty_limit.as_u64();
-            let desired_bytes =
-                (state.desired_bytes * 2).min(max_bytes).max(MIN_REQUEST_BYTES).max(required_bytes);
-            (state.requested_bytes, state.desired_bytes) = (Some(required_bytes), desired_bytes);
-            self.return_committed_credit();
-            self.send(ClientMessage::RequestCredit { kind, required_bytes, desired_bytes });
+    fn request_credit(
+        &mut self,
+        kind: CreditKind,
+        required_bytes: u64,
+        settings: &Settings,
+    ) -> CreditMessages {
+        let state = &mut self.kinds[kind as usize];
+        if state.requested_bytes.is_some() {
+            return Vec::new();
         }
+        let max_bytes = settings.dirty_limit.as_u64();
+        let desired_bytes =
+            (state.desired_bytes * 2).min(max_bytes).max(MIN_REQUEST_BYTES).max(required_bytes);
+        (state.requested_bytes, state.desired_bytes) = (Some(required_bytes), desired_bytes);
+        let mut messages = self.return_committed_credit();
+        messages.push((
+            ClientMessage::RequestCredit { kind, required_bytes, desired_bytes },
+            Delivery::Immediate,
+        ));
+        messages
     }
 
-    pub fn return_credit(&mut self, credit: Credit) {
-        add_credit(&mut self.credit.committed, credit);
-        if self.credit.is_revoked || self.credit.committed.iter().sum::<u64>() >= MIN_REQUEST_BYTES {
-            self.return_committed_credit();
+    #[must_use]
+    pub fn return_credit(&mut self, credit: Credit) -> CreditMessages {
+        add_credit(&mut self.committed, credit);
+        let is_due = self.is_revoked || self.committed.iter().sum::<u64>() >= MIN_REQUEST_BYTES;
+        if is_due { self.return_committed_credit() } else { Vec::new() }
+    }
+
+    #[must_use]
+    pub fn return_committed_credit(&mut self) -> CreditMessages {
+        let credit = std::mem::take(&mut self.committed);
+        let delivery = if self.is_revoked { Delivery::Immediate } else { Delivery::Deferred };
+        Vec::from_iter(
+            (credit != Credit::default()).then_some((ClientMessage::ReturnCredit(credit), delivery)),
+        )
+    }
+
+    /// Returns the credit that is neither spent nor in `reservations`.
+    #[must_use]
+    pub fn revoke_credit(&mut self, reservations: impl Iterator<Item = Credit>) -> CreditMessages {
+        let mut unreserved = std::mem::take(&mut self.available);
+        for (kind_index, reserved_bytes) in reservations.flat_map(|reserved| reserved.into_iter().enumerate())
+        {
+            if unreserved[kind_index] >= reserved_bytes {
+                unreserved[kind_index] -= reserved_bytes;
+                self.available[kind_index] += reserved_bytes;
+            }
         }
+        self.is_revoked = true;
+        self.return_credit(unreserved)
     }
 
     /// Call it before each lease renewal.
-    pub fn maintain_credit(&mut self) {
-        self.credit.decay_request_sizes();
-        // A fence of a client whose writebacks wait for admission would lose more than their pages.
-        if !self.process.invalidations.is_empty()
-            && self.credit.kinds.iter().any(|state| !state.waiters.is_empty())
-        {
-            self.revocation_delays.record_writeback();
+    pub fn finish_period(&mut self) {
+        for state in self.kinds.iter_mut().filter(|state| state.desired_bytes > MIN_REQUEST_BYTES) {
+            state.desired_bytes /= 2;
         }
-        self.credit.revoked_renewal_count += u32::from(self.credit.is_revoked);
-        if self.credit.revoked_renewal_count >= MAX_RESERVATION_RENEWALS
-            && self.credit.available != Credit::default()
-        {
-            // The operations may be waiting for a dead client's lock.
-            self.operations.clear_reserved_credit();
-            self.return_all_credit();
-        }
-        self.return_committed_credit();
+        self.revoked_renewal_count += u32::from(self.is_revoked);
     }
 
-    pub fn return_committed_credit(&mut self) {
-        let credit = std::mem::take(&mut self.credit.committed);
-        if credit != Credit::default() {
-            self.queue_message(&ClientMessage::ReturnCredit(credit), !self.credit.is_revoked);
-        }
-    }
-
-    /// Returns the credit that is neither spent nor reserved, and starts the commit that returns the spent credit.
-    pub fn return_all_credit(&mut self) {
-        let mut unreserved = std::mem::take(&mut self.credit.available);
-        for reserved in self.operations.iter_reserved_credit() {
-            for (kind_index, reserved_bytes) in reserved.into_iter().enumerate() {
-                if unreserved[kind_index] >= reserved_bytes {
-                    unreserved[kind_index] -= reserved_bytes;
-                    self.credit.available[kind_index] += reserved_bytes;
-                }
-            }
-        }
-        self.credit.is_revoked = true;
-        self.return_credit(unreserved);
-        self.request_commit();
-    }
-
-    /// Call it after removing the context of the operation that had `reserved` credit.
-    pub fn end_credit_reservation(&mut self, reserved: Credit) {
-        if self.credit.is_revoked && reserved != Credit::default() {
-            self.return_all_credit();
-        }
-    }
-
-    /// The credit that the client has received and not returned.
-    pub fn compute_held_credit(&self) -> Credit {
-        let mut held = self.credit.available;
-        add_credit(&mut held, self.credit.committed);
-        add_credit(&mut held, self.items.open.credit);
-        for frozen in &self.items.frozen {
-            add_credit(&mut held, frozen.contents.credit);
-        }
-        held
+    pub fn has_overdue_reservations(&self) -> bool {
+        self.revoked_renewal_count >= MAX_RESERVATION_RENEWALS && self.available != Credit::default()
     }
 }

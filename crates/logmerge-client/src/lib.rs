@@ -5,8 +5,16 @@
 //! it and calls the closure again. The writes of successful operations accumulate in a **transaction**, which a
 //! background task commits to the client's log tree.
 //!
-//! `keys`, `reader` and `items` are the lowest layer and know nothing of the rest. `state` holds the components, and the other
-//! modules add the rules that connect them.
+//! Each layer imports only those above it in this table.
+//!
+//! | Layer | Modules | Role |
+//! |---|---|---|
+//! | Values | `keys`, `ticks`, `delivery`, `reader`, `data`, `operation_log` | Key arithmetic, readers and logs |
+//! | Components | `items`, `inodes`, `contexts`, `commit`, `credit`, `session`, `advisory`, `locks`, `shards`, `inode_uses` | Each owns one part of the state, and never waits |
+//! | Policy | `prefetch` | Lock prediction, on which no promise depends |
+//! | Rules | `state` | Connects the components under one lock |
+//! | Calls | `shared`, `listener`, `operations`; `client`; `replay` | The first three refer to each other |
+//! | Tasks | `driver` | Starts the client, and does its background I/O |
 
 mod advisory;
 mod client;
@@ -14,6 +22,7 @@ mod commit;
 mod contexts;
 mod credit;
 mod data;
+mod delivery;
 mod driver;
 mod error;
 mod inode_uses;
@@ -23,24 +32,28 @@ mod keys;
 mod listener;
 mod locks;
 mod metrics;
+mod operation_log;
 mod operations;
-mod pages;
 mod prefetch;
 mod reader;
 mod replay;
 mod session;
 mod shards;
+mod shared;
 mod state;
+mod ticks;
 
-pub use client::{BacklogPolicy, Client, ClientOptions};
-pub use data::{clip_to_chunk, split_into_chunks};
+pub use client::Client;
+pub use client::listings::{EntryBatch, ListingState};
+pub use client::move_locks::MoveLock;
 pub use error::{Blocked, ClientError};
-pub use inode_uses::{InodeEvent, InodeUse, MAX_REPORTED_USES, MoveLock};
+pub use inode_uses::{InodeEvent, InodeUse, MAX_REPORTED_USES};
 pub use items::{TransactionHandle, TransactionStatus};
 pub use listener::ClientListener;
 pub use logmerge_rpc::messages::{AdvisoryLock, LockMode};
+pub use operation_log::{DroppedOperation, RefusalReason, ReplayReport};
 pub use operations::Operation;
 pub use operations::background::run_in_background;
-pub use operations::snapshot::{EntryBatch, ListingState};
+pub use operations::chunks::{clip_to_chunk, split_into_chunks};
 pub use reader::{MergedCursor, ViewReader};
-pub use replay::{DroppedOperation, RefusalReason, ReplayReport};
+pub use shared::{BacklogPolicy, ClientOptions};

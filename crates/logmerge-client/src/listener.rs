@@ -1,14 +1,7 @@
 //! Callbacks from the client to the file system layer.
 
-use std::sync::Arc;
-
 use async_trait::async_trait;
-use futures::{FutureExt, StreamExt, stream};
 use logmerge_format::InodeNumber;
-use logmerge_rpc::messages::ClientAdvisoryMessage;
-use tokio::sync::mpsc;
-
-use crate::client::Shared;
 
 /// The client holds none of its mutexes during a call.
 #[async_trait]
@@ -46,62 +39,4 @@ pub trait ClientListener: Send + Sync {
 
     /// Calls can overlap.
     async fn handle_inode_event(&self, _event: crate::InodeEvent) {}
-}
-
-pub(crate) struct Invalidation {
-    pub inodes: Vec<InodeNumber>,
-    pub retained: Option<crate::LockMode>,
-}
-
-impl Shared {
-    pub fn get_listener(&self) -> Option<Arc<dyn ClientListener>> {
-        self.state.read().process.listener.as_ref()?.upgrade()
-    }
-
-    async fn run_invalidation(&self, Invalidation { inodes, retained }: Invalidation) {
-        if let Some(listener) = self.get_listener() {
-            listener.invalidate_inodes(inodes.clone(), retained).await;
-        }
-        self.state.lock().finish_invalidation(&inodes);
-    }
-}
-
-pub(crate) async fn run_invalidations(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Invalidation>) {
-    stream::poll_fn(|context| queue.poll_recv(context))
-        .for_each_concurrent(None, |invalidation| shared.run_invalidation(invalidation))
-        .await;
-}
-
-pub(crate) async fn run_orphan_sweeps(shared: Arc<Shared>) {
-    loop {
-        shared.signals.sweep_requested.notified().await;
-        if let Some(listener) = shared.get_listener() {
-            crate::run_in_background(listener.sweep_orphans()).await;
-        }
-        // A request that arrived meanwhile may precede a fence, after which the leader pauses the sweeps.
-        shared.signals.sweep_requested.notified().now_or_never();
-    }
-}
-
-pub(crate) async fn run_lock_confirmations(shared: Arc<Shared>) {
-    loop {
-        shared.signals.confirmation_requested.notified().await;
-        let mut inodes = Vec::new();
-        for (_, inode, is_started) in
-            shared.state.lock().stream.iter_mut().flat_map(|stream| &mut stream.confirmations)
-        {
-            inodes.push(*inode);
-            *is_started = true;
-        }
-        if let Some(listener) = shared.get_listener() {
-            listener.finish_closes(inodes).await;
-        }
-        let mut state = shared.state.lock();
-        let Some(stream) = &mut state.stream else { continue };
-        for (confirmation_id, ..) in
-            Vec::from_iter(stream.confirmations.extract_if(.., |(.., is_started)| *is_started))
-        {
-            state.send(ClientAdvisoryMessage::AdvisoryLocksConfirmed { confirmation_id });
-        }
-    }
 }

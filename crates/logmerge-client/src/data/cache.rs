@@ -83,7 +83,7 @@ pub(crate) struct DataCache {
     blocks: BlockClient,
     cache: Cache<PartId, Bytes, BlockWeighter, BuildHasherDefault<DefaultHasher>>,
     readahead_queue: mpsc::Sender<BlockRef>,
-    pub(super) sequential_reads: Mutex<SequentialReads>,
+    sequential_reads: Mutex<SequentialReads>,
 }
 
 impl DataCache {
@@ -141,6 +141,11 @@ impl DataCache {
         if !self.cache.contains_key(&(block.id, None)) {
             self.readahead_queue.try_send(block).ok();
         }
+    }
+
+    /// See [`SequentialReads::limit_readahead`].
+    pub fn limit_readahead(&self, inode: InodeNumber, chunk_index: u64) {
+        self.sequential_reads.lock().limit_readahead(inode, chunk_index);
     }
 
     /// See [`SequentialReads::record_read`].

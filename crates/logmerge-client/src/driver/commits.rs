@@ -23,9 +23,9 @@ use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, Segment
 use logmerge_store::{SegmentAllocator, SegmentWriter};
 use tokio::sync::oneshot;
 
-use crate::client::Shared;
 use crate::commit::PendingRecord;
 use crate::items::{Change, FrozenTransaction, Items, OpenTransaction};
+use crate::shared::Shared;
 
 /// More than a client can use without a stream to the leader.
 const MAX_UNSEALED_SEGMENTS: usize = 256;
@@ -93,8 +93,8 @@ impl Commit {
     fn permits_pipelining(&self, items: &Items, max_bytes: u64) -> bool {
         let is_small = |transaction: &OpenTransaction| transaction.compute_size_bytes() <= max_bytes;
         // An empty transaction is reported as committed when it is frozen, and only a published block can be released.
-        items.open.change_count > 0
-            && is_small(&items.open)
+        items.open().change_count > 0
+            && is_small(items.open())
             && is_small(&self.get_last_transaction().contents)
             && !self.data.extents.iter().any(|(key, _)| items.has_open_change(key))
     }
@@ -152,13 +152,13 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
         let remaining = {
             let mut state = shared.state.lock();
             let interval = shared.settings().commit_interval;
-            let deadline = state.items.open.first_write_time.map(|time| time + interval);
+            let deadline = state.items.open().first_write_time.map(|time| time + interval);
             let remaining = deadline.map(|deadline| deadline.saturating_sub(state.get_monotonic_time()));
             if let Some(remaining) = remaining {
                 state.prefetch_segments();
                 if remaining.is_zero()
-                    || state.items.open.is_commit_requested
-                    || state.items.open.is_full(shared.settings())
+                    || state.items.open().is_commit_requested
+                    || state.items.open().is_full(shared.settings())
                 {
                     match state.freeze_transaction() {
                         Some(transaction) => return transaction,
@@ -185,7 +185,8 @@ async fn wait_for_pipelined_transaction(
     loop {
         {
             let mut state = shared.state.lock();
-            if state.items.open.is_commit_requested && previous.permits_pipelining(&state.items, max_bytes) {
+            if state.items.open().is_commit_requested && previous.permits_pipelining(&state.items, max_bytes)
+            {
                 shared.metrics.pipelined_commits.inc();
                 return state.freeze_transaction().expect("a pipelined transaction has changes");
             }

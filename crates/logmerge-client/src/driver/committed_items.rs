@@ -5,8 +5,8 @@ use std::sync::Arc;
 use logmerge_format::{ClientId, Item};
 use tokio::task::JoinSet;
 
-use crate::client::Shared;
 use crate::keys::parse_item_key;
+use crate::shared::Shared;
 
 /// Items moved in one hold of the state lock.
 const BATCH_ITEM_COUNT: usize = 16;
@@ -21,7 +21,7 @@ impl Shared {
     pub async fn cache_committed_items(self: &Arc<Self>, items: &Arc<[Item]>) {
         let (sharding, client_id) = {
             let state = self.state.read();
-            (state.items.get_sharding(), state.client_id)
+            (state.items.get_sharding(), state.session.client_id())
         };
         let shard_indexes =
             items.iter().map(|item| sharding.get_index(parse_item_key(&item.key).inode) as u32);
@@ -52,7 +52,7 @@ impl Shared {
     /// Does nothing after a fence of `client_id`, which an aborted task may outlast.
     fn cache_batch(&self, client_id: Option<ClientId>, items: &[Item], positions: &[ItemPosition]) {
         let mut remaining_items = Vec::new();
-        if let Some(state) = Some(self.state.read()).filter(|state| state.client_id == client_id) {
+        if let Some(state) = Some(self.state.read()).filter(|state| state.session.client_id() == client_id) {
             for run in positions.chunk_by(|first, second| first.0 == second.0) {
                 let run_items = run.iter().map(|(_, item_index)| &items[*item_index as usize]);
                 remaining_items.extend(state.items.insert_committed_items(
@@ -64,7 +64,7 @@ impl Shared {
         }
         if !remaining_items.is_empty() {
             let state = &mut *self.state.lock();
-            for item in remaining_items.into_iter().filter(|_| state.client_id == client_id) {
+            for item in remaining_items.into_iter().filter(|_| state.session.client_id() == client_id) {
                 state.items.insert_committed_item(item, state.process.tick());
             }
         }

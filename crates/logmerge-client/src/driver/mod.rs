@@ -1,8 +1,78 @@
-//! The client's tasks.
+//! The client's tasks, which do all its I/O but the loads of operations.
 
 mod commits;
 mod committed_items;
+mod fence;
+mod hosts;
+mod listener_calls;
+mod rejoin;
+mod session;
+mod store_probes;
+mod store_stall;
 mod writer_probes;
 
-pub(crate) use self::commits::run_commits;
-pub(crate) use self::writer_probes::run_writer_probes;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use logmerge_btree::NodeReader;
+use logmerge_rpc::{ServerClient, Transport};
+use logmerge_store::BlockClient;
+use parking_lot::RwLock;
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+
+use self::listener_calls::{run_inode_events, run_invalidations, run_lock_confirmations, run_orphan_sweeps};
+use self::session::{find_first_leader, run_session};
+use self::writer_probes::run_writer_probes;
+use crate::client::Client;
+use crate::data::DataCache;
+use crate::error::ClientError;
+use crate::metrics::ClientMetrics;
+use crate::shared::{ClientOptions, Shared};
+use crate::state::{Signals, State, StateLock};
+
+impl Client {
+    /// Waits until a leader has registered the client.
+    // Boxed, so that it is compiled in this crate and not again in each caller's.
+    pub fn connect(
+        transport: Transport,
+        options: ClientOptions,
+    ) -> BoxFuture<'static, Result<Self, ClientError>> {
+        Box::pin(async move {
+            let environment = transport.environment().clone();
+            let metrics = ClientMetrics::register(&environment.metrics);
+            let (invalidation_sender, invalidations) = mpsc::unbounded_channel();
+            let signals = Arc::new(Signals::new(invalidation_sender));
+            let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
+            // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
+            let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
+            let mut tasks = JoinSet::new();
+            let data = DataCache::start(blocks.clone(), cache_bytes / 8 * 5, &mut tasks);
+            // An encoded leaf is about a tenth of a decoded one, so `data` is a second level.
+            let nodes = NodeReader::with_cache(data.clone(), cache_bytes / 4);
+            let shared = Arc::new(Shared {
+                cached_nodes: nodes.to_cache_only(),
+                nodes,
+                active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
+                data,
+                state: StateLock::new(State::new(environment, metrics.clone(), signals.clone())),
+                listener: RwLock::default(),
+                transport,
+                options,
+                metrics,
+                signals,
+                blocks,
+            });
+
+            let connection = find_first_leader(&shared).await.map_err(ClientError::Refused)?;
+            tasks.spawn(run_session(shared.clone(), connection));
+            tasks.spawn(run_invalidations(shared.clone(), invalidations));
+            tasks.spawn(run_writer_probes(shared.clone()));
+            tasks.spawn(run_orphan_sweeps(shared.clone()));
+            tasks.spawn(run_lock_confirmations(shared.clone()));
+            tasks.spawn(run_inode_events(shared.clone()));
+            shared.wait_until(|state| state.session.client_id()).await?;
+            Ok(Self::new(shared, tasks))
+        })
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crate::client::Shared;
+use crate::shared::Shared;
 
 /// Pending probes are checked this often in each `writer_window`, so that operations need not look for them.
 const PROBE_CHECKS_PER_WINDOW: u32 = 50;

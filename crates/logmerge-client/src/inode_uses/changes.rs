@@ -1,17 +1,14 @@
 //! Announces this client's moves and changes of ownership, and passes those of other clients to the listener.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
 use logmerge_format::InodeNumber;
 use logmerge_rpc::messages::{ChangeId, ClientChangeMessage, InodeChange, RequestId};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::client::Shared;
-use crate::state::State;
-use crate::{Client, InodeUse};
+use super::{InodeUses, UseProtocol};
+use crate::InodeUse;
 
 /// What the listener must know about the inodes that have an [`InodeUse`].
 #[derive(Clone, Debug, PartialEq)]
@@ -32,7 +29,7 @@ pub enum InodeEvent {
 }
 
 /// An event, and the message that its end answers.
-type QueuedEvent = (InodeEvent, Option<ChangeId>);
+pub(crate) type QueuedEvent = (InodeEvent, Option<ChangeId>);
 
 struct Announcement {
     inode: InodeNumber,
@@ -58,9 +55,27 @@ struct Notification {
 
 /// Selects the event of a recheck.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum RecheckCause {
+pub(crate) enum RecheckCause {
     Fence,
     StreamReplacement,
+}
+
+/// What remains to be done when the listener has handled an event.
+pub(crate) enum EventCompletion {
+    Recheck(RecheckCause),
+    MovePreparation(ChangeId),
+    Notification(ChangeId),
+}
+
+impl EventCompletion {
+    pub fn for_event(event: &InodeEvent, answered_id: Option<ChangeId>) -> Option<Self> {
+        match event {
+            InodeEvent::Reconnected(_) => Some(Self::Recheck(RecheckCause::Fence)),
+            InodeEvent::StreamReplaced(_) => Some(Self::Recheck(RecheckCause::StreamReplacement)),
+            InodeEvent::MoveRequested(_) => answered_id.map(Self::MovePreparation),
+            _ => answered_id.map(Self::Notification),
+        }
+    }
 }
 
 pub(super) struct Changes {
@@ -115,81 +130,55 @@ impl Changes {
     }
 }
 
-impl Client {
-    /// Whether a move by this client may be waiting for a client that waits for an [`InodeEvent::Moved`] here.
+impl InodeUses {
+    pub fn take_event_receiver(&mut self) -> mpsc::UnboundedReceiver<QueuedEvent> {
+        self.changes.event_receiver.take().expect("a client has one task for inode events")
+    }
+
     pub fn has_unordered_move(&self) -> bool {
-        let Changes { announcements, notifications, .. } = &self.shared.state.lock().inode_uses.changes;
+        let Changes { announcements, notifications, .. } = &self.changes;
         announcements.values().any(|announcement| announcement.change != InodeChange::Owner)
             && notifications.values().any(|notification| notification.kind == NotificationKind::UnorderedMove)
     }
-
-    /// Returns when each other client that uses `inode` or has it open has handled the change or has been fenced.
-    pub async fn announce_owner_change(&self, inode: InodeNumber) {
-        let answer = self.shared.state.lock().announce_change(inode, InodeChange::Owner);
-        self.shared.wait_for_announcement(answer).await
-    }
 }
 
-impl Shared {
-    pub(super) async fn wait_for_announcement(&self, answer: oneshot::Receiver<()>) {
-        let wait_for_close = self.wait_until(|_| None::<()>);
-        tokio::select! {
-            biased;
-            _ = answer => {}
-            _ = wait_for_close => {}
+impl UseProtocol<'_> {
+    pub fn finish_event(&mut self, completion: EventCompletion) {
+        let changes = &mut self.uses.changes;
+        match completion {
+            EventCompletion::Recheck(cause) => {
+                let inodes = changes.unchecked_inodes.remove(&cause).unwrap_or_default();
+                changes.queue_recheck(cause, inodes);
+            }
+            EventCompletion::MovePreparation(id) => self.finish_move_preparation(id),
+            EventCompletion::Notification(id) => {
+                if changes.notifications.remove(&id).is_some() {
+                    self.send_change_message(ClientChangeMessage::ChangeHandled(id));
+                    self.state_changed.notify_waiters();
+                }
+            }
         }
     }
 
-    async fn handle_inode_event(&self, (event, answered_id): QueuedEvent) {
-        let is_move_request = matches!(event, InodeEvent::MoveRequested(_));
-        let recheck_cause = match event {
-            InodeEvent::Reconnected(_) => Some(RecheckCause::Fence),
-            InodeEvent::StreamReplaced(_) => Some(RecheckCause::StreamReplacement),
-            _ => None,
-        };
-        if let Some(listener) = self.get_listener() {
-            listener.handle_inode_event(event).await;
-        }
-        if let Some(cause) = recheck_cause {
-            let changes = &mut self.state.lock().inode_uses.changes;
-            let inodes = changes.unchecked_inodes.remove(&cause).unwrap_or_default();
-            changes.queue_recheck(cause, inodes);
-        }
-        let Some(id) = answered_id else { return };
-        let mut state = self.state.lock();
-        if is_move_request {
-            state.finish_move_preparation(id);
-        } else if state.inode_uses.changes.notifications.remove(&id).is_some() {
-            state.send_change_message(ClientChangeMessage::ChangeHandled(id));
-            state.signals.state_changed.notify_waiters();
-        }
-    }
-}
-
-impl State {
     /// The receiver closes when the announcement is answered.
-    pub(super) fn announce_change(
-        &mut self,
-        inode: InodeNumber,
-        change: InodeChange,
-    ) -> oneshot::Receiver<()> {
-        let (request_id, (sender, receiver)) = (self.advance_tick(), oneshot::channel());
+    pub fn announce_change(&mut self, inode: InodeNumber, change: InodeChange) -> oneshot::Receiver<()> {
+        let (request_id, (sender, receiver)) = (self.ticks.advance(), oneshot::channel());
         self.send_change_message(ClientChangeMessage::AnnounceChange {
             request_id,
             inode,
             change: change.clone(),
         });
         let announcement = Announcement { inode, change, _waiter: sender };
-        self.inode_uses.changes.announcements.insert(request_id, announcement);
+        self.uses.changes.announcements.insert(request_id, announcement);
         receiver
     }
 
     pub(super) fn finish_announcement(&mut self, request_id: RequestId) {
-        self.inode_uses.changes.announcements.remove(&request_id);
+        self.uses.changes.announcements.remove(&request_id);
     }
 
     pub(super) fn repeat_announcements(&mut self, is_reported: impl Fn(InodeNumber) -> bool) {
-        for (&request_id, &Announcement { inode, ref change, .. }) in &self.inode_uses.changes.announcements {
+        for (&request_id, &Announcement { inode, ref change, .. }) in &self.uses.changes.announcements {
             if is_reported(inode) {
                 self.send_change_message(ClientChangeMessage::AnnounceChange {
                     request_id,
@@ -202,29 +191,24 @@ impl State {
 
     pub(super) fn receive_change(&mut self, id: ChangeId, change: InodeChange) {
         self.metrics.inode_changes.inc();
-        let inode_use = InodeUse::new(&self.inode_uses.table, id.inode);
+        let inode_use = InodeUse::new(&self.uses.table, id.inode);
         let (kind, event) = match change {
             InodeChange::Owner => (NotificationKind::Owner, InodeEvent::OwnerChanged(id.inode)),
             InodeChange::Moved(entry_keys) => {
-                self.inode_uses.table.lock().record_move(id.inode, &entry_keys);
-                let kind = match self.inode_uses.move_locks.is_accepted_in_order(id) {
+                self.uses.table.lock().record_move(id.inode, &entry_keys);
+                let kind = match self.uses.move_locks.is_accepted_in_order(id) {
                     true => NotificationKind::AcceptedMove,
                     false => NotificationKind::UnorderedMove,
                 };
                 (kind, InodeEvent::Moved(id.inode))
             }
         };
-        let notification =
-            Notification { kind, received_time: self.get_monotonic_time(), _inode_use: inode_use };
-        self.inode_uses.changes.notifications.entry(id).or_insert(notification);
-        self.inode_uses.changes.queue_event(event, Some(id));
+        let notification = Notification {
+            kind,
+            received_time: self.environment.clock.get_monotonic_time(),
+            _inode_use: inode_use,
+        };
+        self.uses.changes.notifications.entry(id).or_insert(notification);
+        self.uses.changes.queue_event(event, Some(id));
     }
-}
-
-pub(crate) async fn run_inode_events(shared: Arc<Shared>) {
-    let receiver = shared.state.lock().inode_uses.changes.event_receiver.take();
-    let mut receiver = receiver.expect("a client has one task for inode events");
-    stream::poll_fn(|context| receiver.poll_recv(context))
-        .for_each_concurrent(None, |event| shared.handle_inode_event(event))
-        .await;
 }

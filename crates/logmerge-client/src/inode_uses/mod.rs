@@ -7,26 +7,29 @@
 
 mod changes;
 mod move_locks;
-mod repeated_changes;
 mod table;
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use logmerge_format::{InodeGroup, InodeNumber, Key, KeyRange};
+use logmerge_format::{ClientId, HybridTime, InodeGroup, InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::{ClientChangeMessage, LockMode, ServerChangeMessage, UsedInodes};
+use logmerge_runtime::Environment;
 use rangemap::RangeInclusiveSet;
+use tokio::sync::Notify;
 
 pub use self::changes::InodeEvent;
-pub(crate) use self::changes::run_inode_events;
 use self::changes::{Changes, RecheckCause};
-pub use self::move_locks::MoveLock;
+pub(crate) use self::changes::{EventCompletion, QueuedEvent};
+pub(crate) use self::move_locks::LocalPhase;
 use self::move_locks::MoveLocks;
-pub(crate) use self::repeated_changes::RepeatedChanges;
 use self::table::SharedUseTable;
 pub use self::table::{InodeUse, MAX_REPORTED_USES};
-use crate::state::State;
-use crate::{Client, Operation};
+use crate::delivery::Delivery;
+use crate::inodes::OpenInodes;
+use crate::metrics::ClientMetrics;
+use crate::shards::Shards;
+use crate::ticks::Ticks;
 
 /// Beyond this many ranges of private inodes, the lowest counts as shared (I12).
 const MAX_PRIVATE_RANGES: usize = 4096;
@@ -48,7 +51,46 @@ impl InodeUses {
         self.private_inodes.insert(InodeNumber::new(group, 0).0..=InodeNumber::new(group, u16::MAX).0);
     }
 
-    fn may_be_shared(&self, inode: InodeNumber) -> bool {
+    pub fn start_use(&self, inode: InodeNumber) -> InodeUse {
+        InodeUse::new(&self.table, inode)
+    }
+
+    pub fn has_use(&self, inode: InodeNumber) -> bool {
+        self.table.lock().has_use(inode)
+    }
+
+    pub fn count_reported_uses(&self) -> usize {
+        self.table.lock().reported().len()
+    }
+
+    pub fn record_move(&self, directory: InodeNumber, entry_keys: &[Key]) {
+        self.table.lock().record_move(directory, entry_keys);
+    }
+
+    pub fn list_entry_keys(&self, directory: InodeNumber) -> Vec<Key> {
+        self.table.lock().list_entry_keys(directory)
+    }
+
+    pub fn move_locks(&self) -> &MoveLocks {
+        &self.move_locks
+    }
+
+    pub fn add_move_lock(&mut self, clock_time: HybridTime, phase: LocalPhase) -> HybridTime {
+        self.move_locks.add_lock(clock_time, phase)
+    }
+
+    /// The value of `ClientReport::used_inodes`.
+    pub fn list_used_inodes(&self) -> Vec<UsedInodes> {
+        self.table.lock().reported().iter().copied().collect()
+    }
+
+    /// When this client received the oldest change or request for a move that it has not answered.
+    pub fn get_unanswered_change_time(&self) -> Option<std::time::Duration> {
+        let InodeUses { changes, move_locks, .. } = self;
+        changes.iter_unanswered_times().chain(move_locks.iter_unanswered_times()).min()
+    }
+
+    pub fn may_be_shared(&self, inode: InodeNumber) -> bool {
         !self.private_inodes.contains(&inode.0)
     }
 
@@ -60,72 +102,27 @@ impl InodeUses {
     }
 }
 
-impl Operation<'_> {
-    /// Starts a use of `inode`, which this operation has locked.
-    pub fn use_inode(&self, inode: InodeNumber) -> InodeUse {
-        InodeUse::new(&self.state.inode_uses.table, inode)
-    }
-
-    /// Whether another client may have seen `inode`.
-    pub fn may_be_shared(&self, inode: InodeNumber) -> bool {
-        self.state.inode_uses.may_be_shared(inode)
-    }
-
-    /// Whether another client had `inode` open when this one was granted its exclusive lock.
-    pub fn may_be_open_elsewhere(&self, inode: InodeNumber) -> bool {
-        self.state.locks.is_open_elsewhere(inode)
-    }
+/// The uses, with what they need to exchange messages with the shards.
+pub(crate) struct UseProtocol<'a> {
+    pub uses: &'a mut InodeUses,
+    pub ticks: &'a mut Ticks,
+    pub shards: &'a Shards,
+    pub open_inodes: &'a OpenInodes,
+    pub client_id: Option<ClientId>,
+    pub environment: &'a Environment,
+    pub metrics: &'a ClientMetrics,
+    pub state_changed: &'a Notify,
 }
 
-impl Client {
-    /// Like [`Operation::use_inode`]. A change that another client has already started may not be reported.
-    pub fn use_inode(&self, inode: InodeNumber) -> InodeUse {
-        let state = self.shared.state.lock();
-        let inode_use = InodeUse::new(&state.inode_uses.table, inode);
-        if !state.is_inode_locked(inode) {
-            state.report_started_uses(inode..=inode);
-        }
-        inode_use
-    }
-
-    /// Removes the inodes whose lock this client holds.
-    pub fn retain_unlocked_inodes(&self, inodes: &mut Vec<InodeNumber>) {
-        let state = self.shared.state.lock();
-        inodes.retain(|inode| !state.is_inode_locked(*inode));
-    }
-
-    /// Removes the inodes that this client uses or has open.
-    pub fn retain_unused_inodes(&self, inodes: &mut Vec<InodeNumber>) {
-        let state = self.shared.state.read();
-        inodes.retain(|inode| {
-            !state.process.open_inodes.contains(*inode) && !state.inode_uses.table.lock().has_use(*inode)
-        });
-    }
-
-    /// See [`MAX_REPORTED_USES`].
-    pub fn count_reported_uses(&self) -> usize {
-        self.shared.state.lock().inode_uses.table.lock().reported().len()
-    }
-
-    /// `InodeChange::Moved` of the last known move of `directory` during its current use.
-    pub fn list_moved_entry_keys(&self, directory: InodeNumber) -> Vec<Key> {
-        self.shared.state.lock().inode_uses.table.lock().list_entry_keys(directory)
-    }
-
-    pub fn list_open_inodes(&self) -> Vec<InodeNumber> {
-        self.shared.state.lock().process.open_inodes.to_vec()
-    }
-}
-
-impl State {
-    fn is_inode_locked(&self, inode: InodeNumber) -> bool {
-        self.locks.held().is_held(&KeyRange::for_attributes(inode), LockMode::Shared)
+impl UseProtocol<'_> {
+    fn send_change_message(&self, message: ClientChangeMessage) {
+        self.shards.queue_change_message(message, Delivery::Immediate);
     }
 
     /// Call it before sending a release that restricts `range` to `retained`.
-    pub fn prepare_inode_release(&mut self, range: &KeyRange, retained: Option<LockMode>) {
+    pub fn prepare_release(&mut self, range: &KeyRange, retained: Option<LockMode>) {
         let Some((first, last)) = range.get_locked_inodes() else { return };
-        let private_inodes = &mut self.inode_uses.private_inodes;
+        let private_inodes = &mut self.uses.private_inodes;
         private_inodes.remove(first.0..=last.0);
         if private_inodes.len() > MAX_PRIVATE_RANGES
             && let Some(lowest) = private_inodes.first().cloned()
@@ -137,43 +134,38 @@ impl State {
         }
     }
 
-    fn report_started_uses(&self, inodes: RangeInclusive<InodeNumber>) {
-        let started = self.inode_uses.table.lock().record_release(inodes);
+    pub fn report_started_uses(&self, inodes: RangeInclusive<InodeNumber>) {
+        let started = self.uses.table.lock().record_release(inodes);
         if !started.is_empty() {
-            self.queue_change_message(ClientChangeMessage::StartUses(started), true);
+            self.shards.queue_change_message(ClientChangeMessage::StartUses(started), Delivery::Deferred);
         }
     }
 
-    fn report_ended_uses(&self, is_deferred: bool) {
-        let ended = self.inode_uses.table.lock().take_ended_uses();
+    fn report_ended_uses(&self, delivery: Delivery) {
+        let ended = self.uses.table.lock().take_ended_uses();
         if !ended.is_empty() {
-            self.queue_change_message(ClientChangeMessage::EndUses(ended), is_deferred);
+            self.shards.queue_change_message(ClientChangeMessage::EndUses(ended), delivery);
         }
     }
 
     /// Call it before each lease renewal.
-    pub fn maintain_inode_uses(&mut self) {
-        self.report_ended_uses(true);
-        self.metrics.reported_uses.set(self.inode_uses.table.lock().reported().len() as i64);
+    pub fn maintain_uses(&mut self) {
+        self.report_ended_uses(Delivery::Deferred);
+        self.metrics.reported_uses.set(self.uses.table.lock().reported().len() as i64);
         self.accept_remote_moves();
-        let unlocked = self.inode_uses.table.lock().take_unlocked_inodes();
+        let unlocked = self.uses.table.lock().take_unlocked_inodes();
         if !unlocked.is_empty() {
-            self.inode_uses.changes.queue_event(InodeEvent::Unlocked(unlocked), None);
+            self.uses.changes.queue_event(InodeEvent::Unlocked(unlocked), None);
         }
-    }
-
-    /// The value of `ClientReport::used_inodes`.
-    pub fn list_used_inodes(&self) -> Vec<UsedInodes> {
-        self.inode_uses.table.lock().reported().iter().copied().collect()
     }
 
     /// Call it after a report. The server has discarded the requests about the inodes that match `is_reported`.
     pub fn repeat_change_requests(&mut self, is_reported: impl Fn(InodeNumber) -> bool) {
         self.repeat_move_requests(&is_reported);
         self.repeat_announcements(&is_reported);
-        let used_inodes = self.inode_uses.table.lock().list_reported_inodes();
-        let inodes = used_inodes.into_iter().chain(self.process.open_inodes.to_vec());
-        let InodeUses { changes, fenced_inodes, .. } = &mut self.inode_uses;
+        let used_inodes = self.uses.table.lock().list_reported_inodes();
+        let inodes = used_inodes.into_iter().chain(self.open_inodes.to_vec());
+        let InodeUses { changes, fenced_inodes, .. } = &mut self.uses;
         let inodes = inodes.filter(|inode| is_reported(*inode) && !fenced_inodes.contains(inode));
         changes.queue_recheck(RecheckCause::StreamReplacement, inodes.collect());
         changes.queue_recheck(
@@ -182,13 +174,7 @@ impl State {
         );
     }
 
-    /// When this client received the oldest change or request for a move that it has not answered.
-    pub fn get_unanswered_change_time(&self) -> Option<std::time::Duration> {
-        let InodeUses { changes, move_locks, .. } = &self.inode_uses;
-        changes.iter_unanswered_times().chain(move_locks.iter_unanswered_times()).min()
-    }
-
-    pub fn apply_change_message(&mut self, message: ServerChangeMessage) {
+    pub fn apply_message(&mut self, message: ServerChangeMessage) {
         match message {
             ServerChangeMessage::MoveLockChanged { request_id, state } => {
                 self.set_move_lock_state(request_id, state)

@@ -53,11 +53,11 @@ impl FreeInodes {
     }
 
     /// Whether few numbers would remain after `pending_count` allocations.
-    pub(super) fn needs_group(&self, pending_count: usize) -> bool {
+    pub fn needs_group(&self, pending_count: usize) -> bool {
         self.get(pending_count + PREFETCH_INODE_COUNT).is_none()
     }
 
-    pub(super) fn add_group(&mut self, group: InodeGroup) {
+    pub fn add_group(&mut self, group: InodeGroup) {
         self.group_starts.push_back(InodeNumber::new(group, 0));
     }
 

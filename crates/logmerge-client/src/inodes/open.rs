@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use crossbeam_utils::CachePadded;
@@ -12,7 +13,7 @@ use logmerge_rpc::messages::LockMode;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::keys::{Sharding, parse_item_key};
-use crate::replay::Fingerprint;
+use crate::operation_log::Fingerprint;
 
 const OPEN_INODE_SHARD_COUNT: usize = 32;
 

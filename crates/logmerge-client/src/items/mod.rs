@@ -50,11 +50,11 @@ const MAX_COPIED_INODES: usize = 1024;
 
 pub(crate) struct Items {
     /// Lacks `open_growth`.
-    pub open: OpenTransaction,
-    pub open_growth: CachePadded<SharedGrowth>,
+    open: OpenTransaction,
+    open_growth: CachePadded<SharedGrowth>,
     /// At most two, oldest first.
-    pub frozen: VecDeque<Arc<FrozenTransaction>>,
-    pub views: ViewCache,
+    frozen: VecDeque<Arc<FrozenTransaction>>,
+    views: ViewCache,
     sharding: Sharding,
     shards: Box<[CachePadded<RwLock<Shard>>]>,
     eviction: CachePadded<Eviction>,
@@ -78,6 +78,41 @@ impl Items {
             eviction: Eviction::new(capacity_bytes - view_bytes).into(),
             is_shared: false,
         }
+    }
+
+    pub fn open(&self) -> &OpenTransaction {
+        &self.open
+    }
+
+    pub fn open_growth(&self) -> &SharedGrowth {
+        &self.open_growth
+    }
+
+    pub fn frozen(&self) -> &VecDeque<Arc<FrozenTransaction>> {
+        &self.frozen
+    }
+
+    pub fn views(&self) -> &ViewCache {
+        &self.views
+    }
+
+    pub fn views_mut(&mut self) -> &mut ViewCache {
+        &mut self.views
+    }
+
+    /// Adds `open_growth` to the open transaction, and returns the credit that it has spent.
+    pub fn collect_growth(&mut self) -> [i64; 3] {
+        self.open.collect_growth(&mut self.open_growth)
+    }
+
+    /// Returns whether the commit task must be woken.
+    pub fn request_commit(&mut self) -> bool {
+        self.open.first_write_time.is_some() && !std::mem::replace(&mut self.open.is_commit_requested, true)
+    }
+
+    /// Starts a new open transaction. Call `freeze_changes` next, unless the result has no change.
+    pub fn take_open_transaction(&mut self) -> OpenTransaction {
+        std::mem::take(&mut self.open)
     }
 
     pub fn set_shared(&mut self, is_shared: bool) {

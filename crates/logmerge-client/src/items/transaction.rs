@@ -1,6 +1,7 @@
 //! Uncommitted changes, and the handles through which their outcome is observed.
 
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -12,7 +13,7 @@ use tokio::sync::SetOnce;
 
 use super::change::{Change, Changes};
 use crate::ClientError;
-use crate::replay::OperationLog;
+use crate::operation_log::OperationLog;
 
 /// Memory of a change beyond its key and value bytes, in a map whose nodes are half full.
 const CHANGE_OVERHEAD_BYTES: u64 = 2 * size_of::<(Key, Change)>() as u64;
@@ -99,17 +100,16 @@ impl OpenTransaction {
         self.change_count + self.released_blocks.len() + added_entry_count <= MAX_RECORD_ENTRIES
     }
 
-    /// Takes over `growth`, and moves the credit that it needs from `available_credit`.
-    pub fn collect_growth(&mut self, growth: &mut SharedGrowth, available_credit: &mut Credit) {
-        let Some(&first_write_time) = growth.first_write_time.get() else { return };
+    /// Takes over `growth`, and returns the credit that it needs.
+    pub(super) fn collect_growth(&mut self, growth: &mut SharedGrowth) -> [i64; 3] {
+        let Some(&first_write_time) = growth.first_write_time.get() else { return [0; 3] };
         let growth = std::mem::take(growth);
         self.first_write_time.get_or_insert(first_write_time);
         self.change_count = self.change_count.strict_add_signed(growth.change_count.into_inner() as isize);
         self.released_blocks.extend(growth.released_blocks.into_inner());
-        for (kind_index, spent_bytes) in growth.credit.map(AtomicI64::into_inner).into_iter().enumerate() {
-            self.credit[kind_index] = self.credit[kind_index].strict_add_signed(spent_bytes);
-            available_credit[kind_index] = available_credit[kind_index].strict_add_signed(-spent_bytes);
-        }
+        let spent = growth.credit.map(AtomicI64::into_inner);
+        self.credit.iter_mut().zip(spent).for_each(|(bytes, spent)| *bytes = bytes.strict_add_signed(spent));
+        spent
     }
 }
 

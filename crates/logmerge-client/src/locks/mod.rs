@@ -9,6 +9,7 @@ mod table;
 mod view;
 mod writer_probes;
 
+pub(crate) use self::cache::LockCache;
 pub(crate) use self::delays::{PeriodDelays, RevocationDelays};
 pub(crate) use self::revocations::{PendingRevocation, RevocationPhase};
 pub(crate) use self::table::{Locks, RELEASE_STEPS_PER_RANGE};

@@ -27,15 +27,15 @@ impl Operation<'_> {
             return true;
         }
         let State { items, credit, .. } = &*self.state;
-        let total = items.open_growth.add_growth(self.compute_reservation(1, cost));
-        let size_bytes = items.open.compute_size_bytes().saturating_add_signed(total.compute_size_bytes());
+        let total = items.open_growth().add_growth(self.compute_reservation(1, cost));
+        let size_bytes = items.open().compute_size_bytes().saturating_add_signed(total.compute_size_bytes());
         let is_reserved = matches!(self.state, StateAccess::Exclusive(_))
             || size_bytes <= self.shared.settings().dirty_limit.as_u64()
-                && !items.open.log.is_full(self.shared.settings())
-                && items.open.fits_commit_record(total.change_count)
+                && !items.open().log.is_full(self.shared.settings())
+                && items.open().fits_commit_record(total.change_count)
                 && credit.is_ample(cost, total.credit);
         if !is_reserved {
-            items.open_growth.add_growth(self.compute_reservation(-1, cost));
+            items.open_growth().add_growth(self.compute_reservation(-1, cost));
         }
         is_reserved
     }
@@ -62,13 +62,13 @@ impl Operation<'_> {
             shard.apply_change(change, self.time, &mut growth, settings, tick);
         }
         let items = &self.state.items;
-        items.open_growth.add_growth(growth);
-        if items.open_growth.record_write_time(time) && items.open.first_write_time.is_none() {
+        items.open_growth().add_growth(growth);
+        if items.open_growth().record_write_time(time) && items.open().first_write_time.is_none() {
             self.state.signals.commit_needed.notify_one();
         }
         if let StateAccess::Exclusive(state) = &mut self.state {
             state.collect_operation_totals();
-            if state.items.open.is_full(settings) {
+            if state.items.open().is_full(settings) {
                 state.request_commit();
             }
             state.prefetch_credit(cost);

@@ -6,19 +6,18 @@ use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use logmerge_btree::NodeReader;
 use logmerge_format::{BlockError, BlockId, Chunk, InodeNumber, Key, KeyKind, KeyRange};
-use logmerge_rpc::messages::{ClientLockMessage, LockMode, View};
+use logmerge_rpc::messages::{ClientLockMessage, View};
 use logmerge_runtime::HashSet;
-use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
-use crate::client::Shared;
 use crate::contexts::{OperationId, UnlockedTime};
 use crate::data::{BlockPart, LoadedBlocks};
 use crate::items::{CacheGrowth, Change, Shard, ViewSlot, choose_newer_time, validate_value};
-use crate::keys::{get_required_range, get_required_scan_range, get_view_bounds};
+use crate::keys::{get_required_range, get_required_scan_range};
 use crate::shards::ShardRequest;
+use crate::shared::Shared;
 use crate::state::State;
-use crate::{Client, ClientError, ViewReader};
+use crate::{ClientError, ViewReader};
 
 /// Loads of one operation that run concurrently.
 const LOAD_CONCURRENCY: usize = 64;
@@ -51,42 +50,6 @@ pub(crate) enum Load {
     OpenElsewhere(InodeNumber),
 }
 
-impl State {
-    /// Returns the view slot of the lock range `required`, which must be readable.
-    pub fn get_view_slot(&mut self, required: &KeyRange) -> Arc<ViewSlot> {
-        if let Some(slot) = self.items.views.get(required) {
-            return slot.clone();
-        }
-        let range = self.locks.held().extend_readable_range(required, &get_view_bounds(required));
-        let slot = Arc::new(ViewSlot { range, view: OnceCell::new(), created_tick: self.advance_tick() });
-        self.items.views.insert(&slot.range, slot.clone());
-        slot
-    }
-}
-
-impl Client {
-    /// Reads `key` under its lock if this client holds that, and otherwise its committed value. So it revokes no lock, and can
-    /// miss other clients' uncommitted changes. Not for directory times or chunks.
-    pub async fn read_without_revoking(&self, key: &Key) -> Result<Option<Bytes>, ClientError> {
-        let (shared, range) = (&self.shared, get_required_range(key));
-        if shared.state.lock().locks.held().is_held(&range, LockMode::Shared) {
-            let read = |operation: &mut crate::Operation<'_>| {
-                operation.declare_internal();
-                Ok(operation.get(key, LockMode::Shared)?)
-            };
-            return self.run(read).await;
-        }
-        let mut retries = ReadRetries::default();
-        loop {
-            let view = shared.fetch_view(&range).await?;
-            match shared.read_value(&shared.nodes, &view, key).await {
-                Err(ClientError::Read(error)) => retries.wait_for_retry(shared, error).await?,
-                result => return result,
-            }
-        }
-    }
-}
-
 impl Shared {
     pub async fn fetch_view(&self, range: &KeyRange) -> Result<Arc<View>, ClientError> {
         self.metrics.view_requests.inc();
@@ -111,7 +74,7 @@ impl Shared {
         Ok(items)
     }
 
-    async fn read_value(
+    pub async fn read_value(
         &self,
         nodes: &NodeReader,
         view: &View,
@@ -128,7 +91,7 @@ impl Shared {
     /// Reads `key`, which is locked, without waiting if its view and its decoded nodes are cached. That saves
     /// a restart of the operation.
     pub fn load_from_cached_nodes(&self, state: &State, key: &Key) -> Option<Option<Bytes>> {
-        let view = state.items.views.get(&get_required_range(key))?.view.get()?;
+        let view = state.items.views().get(&get_required_range(key))?.view.get()?;
         if ViewReader::new(&self.nodes, view).needs_name_view(key) {
             return None;
         }
@@ -223,7 +186,7 @@ impl Shared {
     async fn get_slot_view<'a>(&self, slot: &'a ViewSlot) -> Result<&'a Arc<View>, ClientError> {
         let fetch_view = || async {
             let view = self.fetch_view(&slot.range).await?;
-            self.state.read().items.views.add_view_size(&view);
+            self.state.read().items.views().add_view_size(&view);
             Ok(view)
         };
         slot.view.get_or_try_init(fetch_view).await
@@ -302,7 +265,7 @@ impl Shared {
         insert: impl FnOnce(&mut Shard, T, u64) -> CacheGrowth,
     ) -> Result<(), ClientError> {
         let loaded = result.inspect_err(|_| {
-            self.state.lock().items.views.remove_older_slots(required, slot.created_tick + 1)
+            self.state.lock().items.views_mut().remove_older_slots(required, slot.created_tick + 1)
         })?;
         self.cache_loaded(required, slot, |shard, tick| insert(shard, loaded, tick));
         Ok(())
@@ -318,7 +281,7 @@ impl Shared {
     ) -> bool {
         let state = self.state.read();
         let mut shard = state.items.lock_shard(crate::keys::parse_item_key(&required.start).inode);
-        let is_current = state.items.views.get(required) == Some(slot);
+        let is_current = state.items.views().get(required) == Some(slot);
         if is_current {
             state.items.record_cache_growth(insert(&mut shard, state.process.tick()));
         }

@@ -2,11 +2,14 @@
 
 mod access;
 pub(crate) mod background;
+pub(crate) mod chunks;
 mod effects;
 pub(crate) mod loader;
 mod parallel_attempt;
+mod recording;
 pub(crate) mod runner;
-pub(crate) mod snapshot;
+mod sibling_readahead;
+mod splice;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -20,7 +23,6 @@ use logmerge_rpc::messages::LockMode;
 use smallvec::SmallVec;
 
 use self::access::StateAccess;
-use crate::client::Shared;
 use crate::contexts::{OperationContext, UnlockedTime};
 use crate::data::LoadedBlocks;
 use crate::inodes::get_group_tail;
@@ -28,9 +30,10 @@ use crate::items::{
     CacheGrowth, Change, Changes, ShardMode, Value, ViewSlot, choose_newer_time, decode_directory_time,
 };
 use crate::keys::{get_required_range, get_required_scan_range, iter_protected_ranges, parse_item_key};
+use crate::operation_log::{Step, Trace};
 use crate::operations::loader::Load;
 use crate::operations::runner::MAX_REQUEST_LOCKS;
-use crate::replay::{Step, Trace};
+use crate::shared::Shared;
 use crate::state::State;
 use crate::{Blocked, TransactionHandle, ViewReader};
 
@@ -198,7 +201,7 @@ impl Operation<'_> {
             && !self.state.locks.revocations().iter().any(|pending| pending.forbids_reading(&key))
             && self.lock_shard(directory, ShardMode::Read).is_ok()
             && (self.state.get_shard(&key).get_committed(&key, tick).is_some()
-                || self.state.items.views.get(&get_required_range(&key)).is_some())
+                || self.state.items.views().get(&get_required_range(&key)).is_some())
     }
 
     /// Like `get_directory_time`, under an exclusive lock, so it includes every client's changes.
@@ -282,7 +285,7 @@ impl Operation<'_> {
 
     /// The transaction that receives this operation's writes.
     pub fn get_transaction(&self) -> TransactionHandle {
-        self.state.items.open.handle.clone()
+        self.state.items.open().handle.clone()
     }
 }
 
@@ -336,7 +339,7 @@ impl<'a> Operation<'a> {
         create_load: impl FnOnce(Arc<ViewSlot>) -> Load,
     ) -> Blocked {
         self.misses.needs_loads = true;
-        let slot = match self.state.items.views.get(required) {
+        let slot = match self.state.items.views().get(required) {
             _ if self.misses.needs_locks => return Blocked,
             Some(slot) => Ok(slot.clone()),
             None => self.get_exclusive_state().map(|state| state.get_view_slot(required)),
@@ -472,7 +475,7 @@ impl<'a> Operation<'a> {
         }
         let required = get_required_range(key);
         let needs_name_view =
-            self.state.items.views.get(&required).and_then(|slot| slot.view.get()).is_some_and(|view| {
+            self.state.items.views().get(&required).and_then(|slot| slot.view.get()).is_some_and(|view| {
                 let reader = ViewReader::new(&self.shared.nodes, view);
                 reader.needs_name_view(key)
                     && !reader.has_name_trees(parse_item_key(key).inode, NAME_LOAD_TREE_LIMIT)

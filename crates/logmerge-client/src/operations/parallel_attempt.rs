@@ -6,11 +6,11 @@
 use super::Misses;
 use super::access::StateAccess;
 use crate::Operation;
-use crate::client::Shared;
 use crate::data::LoadedBlocks;
 use crate::items::ShardLocks;
 use crate::operations::loader::Load;
 use crate::operations::runner::{Blocker, Body};
+use crate::shared::Shared;
 use crate::state::Lifecycle;
 
 /// After this many conflicts in one attempt, the operation takes the state exclusively.

@@ -15,12 +15,12 @@ use tokio::sync::oneshot;
 
 use super::Misses;
 use super::access::StateAccess;
-use crate::client::Shared;
 use crate::contexts::{OperationContext, OperationId};
 use crate::data::LoadedBlocks;
 use crate::operations::background::is_in_background;
 use crate::operations::loader::{Load, ReadRetries};
 use crate::operations::parallel_attempt::ParallelOutcome;
+use crate::shared::Shared;
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
 
@@ -293,7 +293,7 @@ impl Operation<'_> {
         if is_successful {
             let cost = self.compute_cost();
             if let StateAccess::Exclusive(state) = &self.state {
-                if !self.writes.is_empty() && state.items.open.is_full(self.shared.settings()) {
+                if !self.writes.is_empty() && state.items.open().is_full(self.shared.settings()) {
                     return Err(Blocker::FullTransaction);
                 }
                 if let Some(kind) = state.credit.find_shortage(cost) {

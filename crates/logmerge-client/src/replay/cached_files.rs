@@ -8,9 +8,8 @@ use std::ops::RangeInclusive;
 
 use logmerge_format::{InodeNumber, Key, KeyKind};
 
-use super::log::Record;
-use super::steps::{Fingerprint, Step};
 use crate::keys::parse_item_key;
+use crate::operation_log::{Fingerprint, Record, Step};
 
 struct CachedFile {
     /// Of the record with the last `EndCaching`.

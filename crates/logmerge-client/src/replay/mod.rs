@@ -14,13 +14,8 @@
 //!    its last committed record.
 
 mod cached_files;
-mod gate;
-mod log;
-mod recording;
+mod repeated_changes;
 mod repetition;
-mod report;
-mod steps;
-mod tentative_answers;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -29,19 +24,15 @@ use logmerge_format::{InodeNumber, Key, KeyKind};
 use logmerge_rpc::messages::LockMode;
 
 use self::cached_files::CachedFiles;
-pub(crate) use self::gate::ReplayGate;
-pub(crate) use self::log::OperationLog;
-use self::log::Record;
-pub(crate) use self::recording::Trace;
+use self::repeated_changes::RepeatedChanges;
 use self::repetition::{Conflict, Effects, Repetition, ReplayContext, declare_step};
-pub use self::report::{DroppedOperation, RefusalReason, ReplayReport};
-use self::steps::Role;
-pub(crate) use self::steps::{Fingerprint, Step};
-use crate::client::Shared;
-use crate::inode_uses::RepeatedChanges;
 use crate::items::Items;
 use crate::keys::parse_item_key;
+use crate::operation_log::{
+    DroppedOperation, Fingerprint, Record, RefusalReason, ReplayGate, ReplayReport, Role, Step,
+};
 use crate::operations::runner::Runner;
+use crate::shared::Shared;
 use crate::state::State;
 use crate::{ClientError, Operation, TransactionHandle, TransactionStatus};
 
@@ -164,8 +155,9 @@ impl Replay {
     /// Runs until the operations are committed or dropped, reports that to the listener, and opens the gate. A fence may cancel it.
     /// Returns what the other clients have yet to be told.
     pub async fn run(&mut self, shared: &Arc<Shared>) -> Result<RepeatedChanges, ClientError> {
-        let lost_lock_uids =
-            shared.wait_until(|state| state.client_id.map(|_| state.process.lost_lock_uids.clone())).await?;
+        let lost_lock_uids = shared
+            .wait_until(|state| state.session.client_id().map(|_| state.process.lost_lock_uids.clone()))
+            .await?;
         if !self.is_forbidden {
             if let Err(error) = self.repeat_records(shared, &lost_lock_uids).await {
                 tracing::warn!(%error, index = self.next_index, "replay failed");

@@ -7,9 +7,8 @@ use logmerge_format::{
 use logmerge_rpc::messages::LockMode;
 use logmerge_runtime::{HashMap, HashSet};
 
-use super::log::Record;
-use super::steps::{Fingerprint, Step};
 use crate::keys::parse_item_key;
+use crate::operation_log::{Fingerprint, Record, Step};
 use crate::{Blocked, Operation};
 
 /// Why a record was not repeated.

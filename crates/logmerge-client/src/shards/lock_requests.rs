@@ -7,13 +7,15 @@
 use std::time::Duration;
 
 use logmerge_format::KeyRange;
-use logmerge_rpc::messages::{ClientLockMessage, LockMode, LockSpec, RequestId, ShardId, Ticket};
+use logmerge_rpc::messages::{ClientLockMessage, LockMode, LockSpec, ShardId, Ticket};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
 
 use super::{ShardRequest, Shards};
-use crate::contexts::{OperationId, RequestHistory};
-use crate::state::State;
+use crate::contexts::{BlockedOperations, OperationId, RequestHistory};
+use crate::locks::LockView;
+use crate::metrics::ClientMetrics;
+use crate::ticks::Ticks;
 
 pub(crate) type WaitId = u64;
 
@@ -25,7 +27,7 @@ struct Part {
     is_granted: bool,
 }
 
-pub(super) struct LockWait {
+pub(crate) struct LockWait {
     /// Dropping the sender resumes the operation.
     operation: Option<(OperationId, oneshot::Sender<()>)>,
     parts: SmallVec<[Part; 1]>,
@@ -55,53 +57,59 @@ impl Shards {
         self.lock_waits
             .retain(|_, wait| !wait.operation.as_ref().is_some_and(|operation| is_satisfied(operation.0)));
     }
-}
 
-impl State {
-    /// Sends `locks` to their shards. The receiver completes after the last grant, or when one of their streams ends. Returns
-    /// `None` if they cannot be sent until the state changes.
-    pub fn send_lock_requests(
-        &mut self,
-        operation_id: Option<OperationId>,
+    /// Divides `locks` among their shards. Returns `None` if they cannot be sent until the state changes.
+    pub fn plan_lock_requests(
+        &self,
         history: &RequestHistory,
         locks: Vec<LockSpec>,
-    ) -> Option<oneshot::Receiver<()>> {
+        view: LockView<'_>,
+    ) -> Option<LockWait> {
         let lock_count = locks.len();
         let mut parts = self.split_locks(history, locks);
         // Each attempt at a lock that spans shards revokes all writers of a busy directory, so the first must succeed.
         let has_split_lock = parts.iter().map(|part| part.locks.len()).sum::<usize>() > lock_count;
         let is_pinning = parts.len() > 1 && (history.is_starving() || has_split_lock);
-        let is_needed = |part: &Part| {
-            part.locks.iter().any(|lock| !self.get_lock_view().is_lock_usable(&lock.required, lock.mode))
-        };
+        let is_needed =
+            |part: &Part| part.locks.iter().any(|lock| !view.is_lock_usable(&lock.required, lock.mode));
         if parts.len() > 1 && !is_pinning && parts.iter().any(is_needed) {
             parts.retain(|part| is_needed(part));
         }
-        if parts.is_empty() || !parts.iter().all(|part| self.shards.accepts_request(part.shard_id)) {
+        if parts.is_empty() || !parts.iter().all(|part| self.accepts_request(part.shard_id)) {
             return None;
         }
-        self.metrics.pinned_lock_requests.inc_by(is_pinning.into());
-        let ((sender, receiver), wait_id) = (oneshot::channel(), self.advance_tick());
-        let sent_count = if history.is_starving() { 1 } else { parts.len() };
-        let pin_timeout =
-            is_pinning.then(|| self.environment.settings.lease / 20 * history.loss_count.clamp(1, 4));
-        let operation = operation_id.map(|operation_id| (operation_id, sender));
-        let wait = LockWait {
-            operation,
+
+        let pin_timeout = is_pinning.then(|| view.settings.lease / 20 * history.loss_count.clamp(1, 4));
+        Some(LockWait {
+            operation: None,
             parts,
             is_sequential: history.is_starving(),
             is_background: history.is_background,
             pin_timeout,
             first_grant_time: None,
-        };
-        self.shards.lock_waits.insert(wait_id, wait);
-        (0..sent_count).for_each(|part_index| self.send_part(wait_id, part_index));
-        Some(receiver)
+        })
+    }
+
+    /// The receiver completes after the last grant, or when one of the streams ends.
+    pub fn send_lock_requests(
+        &mut self,
+        mut wait: LockWait,
+        operation_id: Option<OperationId>,
+        ticks: &mut Ticks,
+        metrics: &ClientMetrics,
+    ) -> oneshot::Receiver<()> {
+        metrics.pinned_lock_requests.inc_by(wait.pin_timeout.is_some().into());
+        let ((sender, receiver), wait_id) = (oneshot::channel(), ticks.advance());
+        let sent_count = if wait.is_sequential { 1 } else { wait.parts.len() };
+        wait.operation = operation_id.map(|operation_id| (operation_id, sender));
+        self.lock_waits.insert(wait_id, wait);
+        (0..sent_count).for_each(|part_index| self.send_part(wait_id, part_index, ticks, metrics));
+        receiver
     }
 
     /// Returns the parts in the order of the map.
     fn split_locks(&self, history: &RequestHistory, locks: Vec<LockSpec>) -> SmallVec<[Part; 1]> {
-        let (map, mut parts) = (&self.shards.map, SmallVec::<[Part; 1]>::new());
+        let (map, mut parts) = (&self.map, SmallVec::<[Part; 1]>::new());
         for lock in locks {
             for (shard_id, desired) in map.split_range(&lock.desired) {
                 let Some(required) = lock.required.intersect(&desired) else { continue };
@@ -121,32 +129,38 @@ impl State {
         parts
     }
 
-    fn send_part(&mut self, wait_id: WaitId, part_index: usize) {
-        let wait = self.shards.lock_waits.get_mut(&wait_id).expect("the caller has the wait");
+    fn send_part(&mut self, wait_id: WaitId, part_index: usize, ticks: &mut Ticks, metrics: &ClientMetrics) {
+        let wait = self.lock_waits.get_mut(&wait_id).expect("the caller has the wait");
         let is_background = wait.is_background;
         let &mut Part { shard_id, ticket, ref mut locks, .. } = &mut wait.parts[part_index];
         let locks = if wait.pin_timeout.is_some() { locks.clone() } else { std::mem::take(locks) };
-        self.metrics.lock_requests.inc();
-        self.send_shard_request(shard_id, ShardRequest::Locks(wait_id), |request_id| {
-            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background }
-        });
+        metrics.lock_requests.inc();
+        let request_id = ticks.advance();
+        let message = ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background };
+        self.send_request(shard_id, request_id, ShardRequest::Locks(wait_id), message);
     }
 
-    /// Call it for each grant, before applying it.
-    pub fn record_grant(
+    /// Call it for each grant, before applying it, with the request that it answers. Returns the wait of that request.
+    pub fn count_grant(&mut self, shard_id: ShardId, request: Option<ShardRequest>) -> Option<WaitId> {
+        self.streams.get_mut(&shard_id)?.grant_count += 1;
+        let ShardRequest::Locks(wait_id) = request? else { return None };
+        Some(wait_id)
+    }
+
+    /// Records the grant of the part of `shard_id`, and requests the next part if the parts are sequential.
+    pub fn record_granted_part(
         &mut self,
-        shard_id: ShardId,
-        request_id: RequestId,
-        ticket: Ticket,
+        wait_id: WaitId,
+        (shard_id, ticket): (ShardId, Ticket),
+        now: Duration,
+        operations: &mut BlockedOperations,
+        ticks: &mut Ticks,
+        metrics: &ClientMetrics,
     ) -> Option<GrantedPart> {
-        self.shards.streams.get_mut(&shard_id)?.grant_count += 1;
-        let ShardRequest::Locks(wait_id) = self.remove_shard_request(shard_id, request_id)? else {
-            return None;
-        };
-        let mut wait = self.shards.lock_waits.remove(&wait_id)?;
+        let mut wait = self.lock_waits.remove(&wait_id)?;
         let operation_id = wait.operation.as_ref()?.0;
-        let history = &mut self.operations.get_mut(operation_id)?.requests;
-        history.set_ticket(shard_id, ticket, |id| self.shards.streams.contains_key(&id));
+        let history = &mut operations.get_mut(operation_id)?.requests;
+        history.set_ticket(shard_id, ticket, |id| self.streams.contains_key(&id));
         wait.parts.iter_mut().for_each(|part| part.is_granted |= part.shard_id == shard_id);
         let Some(next_index) = wait.parts.iter().position(|part| !part.is_granted) else {
             return Some(GrantedPart {
@@ -155,37 +169,40 @@ impl State {
             });
         };
         if wait.pin_timeout.is_some() {
-            wait.first_grant_time.get_or_insert(self.get_monotonic_time());
-            self.shards.maintenance_due.notify_one();
+            wait.first_grant_time.get_or_insert(now);
+            self.maintenance_due.notify_one();
         }
         let is_sequential = wait.is_sequential;
-        self.shards.lock_waits.insert(wait_id, wait);
+        self.lock_waits.insert(wait_id, wait);
         if is_sequential {
-            self.send_part(wait_id, next_index);
+            self.send_part(wait_id, next_index, ticks, metrics);
         }
         Some(GrantedPart { operation_id, completion: None })
     }
 
     /// The granted parts that are pinned while their operations wait for other parts.
-    pub fn iter_pinned_parts(&self) -> impl Iterator<Item = (&KeyRange, LockMode)> {
-        let waits = self.shards.lock_waits.values().filter(|wait| {
+    pub fn iter_pinned_parts<'a>(
+        &'a self,
+        operations: &'a BlockedOperations,
+    ) -> impl Iterator<Item = (&'a KeyRange, LockMode)> {
+        let waits = self.lock_waits.values().filter(|wait| {
             wait.pin_timeout.is_some()
-                && wait.operation.as_ref().is_some_and(|operation| self.operations.get(operation.0).is_some())
+                && wait.operation.as_ref().is_some_and(|operation| operations.get(operation.0).is_some())
         });
         let parts = waits.flat_map(|wait| &wait.parts).filter(|part| part.is_granted);
         parts.flat_map(|part| &part.locks).map(|lock| (&lock.required, lock.mode))
     }
 
     /// Returns the time until the next pin of a part is overdue.
-    pub(super) fn end_overdue_pins(&mut self) -> Option<Duration> {
-        let (now, mut next_expiry) = (self.get_monotonic_time(), None::<Duration>);
-        for wait in self.shards.lock_waits.values_mut() {
+    pub fn end_overdue_pins(&mut self, now: Duration) -> Option<Duration> {
+        let mut next_expiry = None::<Duration>;
+        for wait in self.lock_waits.values_mut() {
             match wait.first_grant_time.zip(wait.pin_timeout).map(|(time, timeout)| time + timeout) {
                 Some(expiry) if expiry <= now => wait.pin_timeout = None,
                 expiry => next_expiry = next_expiry.into_iter().chain(expiry).min(),
             }
         }
-        self.answer_revocations();
+
         next_expiry.map(|expiry| expiry - now)
     }
 }

@@ -12,24 +12,21 @@ mod routing;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use logmerge_format::{InodeNumber, Item, Key, KeyRange};
+use logmerge_format::{Item, Key, KeyRange};
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
-    ClientHostMessage, ClientLockMessage, ClientReport, ClientShardMessage, HostId, RequestId,
-    ServerShardMessage, ShardId, ShardKeys, ShardMap, StreamStart, View,
+    ClientHostMessage, ClientLockMessage, ClientShardMessage, HostId, RequestId, ShardId, ShardMap,
+    StreamStart, View,
 };
 use logmerge_runtime::HashMap;
 use tokio::sync::{Notify, oneshot};
 
 use self::hosts::Host;
-pub(crate) use self::hosts::maintain_connections;
 pub(crate) use self::lock_requests::GrantedPart;
 use self::lock_requests::{LockWait, WaitId};
 use self::recent_commits::RecentCommits;
 use self::routing::DirectoryNotices;
-use crate::ClientError;
-use crate::client::Shared;
-use crate::state::State;
+use crate::delivery::{Delivery, queue_or_close};
 
 /// A shard ends a stream that has more requests outstanding.
 const MAX_OUTSTANDING_REQUESTS: usize = 4096;
@@ -102,151 +99,90 @@ impl Shards {
     }
 
     /// A message that cannot be sent is dropped: its stream has ended, and the next report supersedes it.
-    fn queue_message(&self, shard_id: ShardId, message: impl Into<ClientShardMessage>, is_deferred: bool) {
+    fn queue_message(&self, shard_id: ShardId, message: impl Into<ClientShardMessage>, delivery: Delivery) {
         if let Some(ShardStream { sender, .. }) = self.streams.get(&shard_id) {
             let message = message.into();
             let message =
                 ClientHostMessage::Shard { shard_id, raft_index: self.choose_raft_index(&message), message };
-            crate::session::stream::queue_or_close(sender, &message, is_deferred);
+            queue_or_close(sender, &message, delivery);
         }
     }
 
-    fn accepts_request(&self, shard_id: ShardId) -> bool {
-        self.streams.get(&shard_id).is_some_and(|stream| stream.requests.len() < MAX_OUTSTANDING_REQUESTS)
+    pub fn get_maintenance_signal(&self) -> Arc<Notify> {
+        self.maintenance_due.clone()
     }
-}
 
-impl State {
-    pub fn set_shard_map(&mut self, map: Arc<ShardMap>) {
-        if map.raft_index <= self.shards.map.raft_index {
-            return;
-        }
-        self.close_shard_streams(|shard_id, _| map.get_shard(shard_id).is_none());
-        let shards = &mut self.shards;
-        shards.observe_raft_index(map.raft_index);
-        shards.hosts.retain(|host_id, _| map.shards.iter().any(|shard| shard.host.id == *host_id));
+    pub fn map(&self) -> &Arc<ShardMap> {
+        &self.map
+    }
+
+    pub fn find_shard(&self, key: &Key) -> ShardId {
+        self.map.find_shard(key)
+    }
+
+    /// Call `close_streams` first, for the shards that `map` lacks.
+    pub fn set_map(&mut self, map: Arc<ShardMap>) {
+        self.observe_raft_index(map.raft_index);
+        self.hosts.retain(|host_id, _| map.shards.iter().any(|shard| shard.host.id == *host_id));
         for shard in &map.shards {
-            shards.hosts.entry(shard.host.id).or_insert_with(|| Host::new(shard.host.clone()));
+            self.hosts.entry(shard.host.id).or_insert_with(|| Host::new(shard.host.clone()));
         }
-        shards.map = map;
-        shards.maintenance_due.notify_one();
-        self.open_shard_streams();
+        self.map = map;
+        self.maintenance_due.notify_one();
     }
 
-    /// Starts a stream to each shard that has none and whose host is connected.
-    fn open_shard_streams(&mut self) {
-        let (map, client_id) =
-            (self.shards.map.clone(), self.client_id.expect("a map follows the registration"));
-        for shard in &map.shards {
-            let Some(sender) = self.shards.hosts[&shard.host.id].get_sender() else { continue };
-            if self.shards.streams.contains_key(&shard.id) {
-                continue;
-            }
-            let keys = map.get_keys(shard.id);
-            let report = self.build_report(&keys);
-            let start = Box::new(StreamStart { client_id, stream_number: self.advance_tick(), report });
-            let message =
-                ClientHostMessage::Open { shard_id: shard.id, raft_index: self.shards.raft_index, start };
-            crate::session::stream::queue_or_close(&sender, &message, false);
-            let requests = HashMap::default();
-            let stream = ShardStream {
-                host_id: shard.host.id,
-                sender,
-                requests,
-                grant_count: 0,
-                reported_grant_count: 0,
-            };
-            self.shards.streams.insert(shard.id, stream);
-            self.metrics.shard_streams.inc();
-            self.repeat_change_requests(|inode| keys.contains_inode(inode));
-            self.repeat_early_releases(&keys);
-        }
-        self.signals.state_changed.notify_waiters();
+    pub fn has_stream(&self, shard_id: ShardId) -> bool {
+        self.streams.contains_key(&shard_id)
     }
 
-    fn build_report(&mut self, keys: &ShardKeys) -> ClientReport {
-        let is_in_shard = |inode: &InodeNumber| keys.contains_inode(*inode);
+    /// Whether the shard has no stream, and its host is connected.
+    pub fn needs_stream(&self, shard_id: ShardId, host_id: HostId) -> bool {
+        !self.has_stream(shard_id) && self.hosts[&host_id].get_sender().is_some()
+    }
 
-        let report = ClientReport {
-            open_inodes: self.process.open_inodes.to_vec().into_iter().filter(is_in_shard).collect(),
-
-            used_inodes: self
-                .list_used_inodes()
-                .into_iter()
-                .filter(|inodes| keys.clip_range(&inodes.to_lock_range()).is_some())
-                .collect(),
-            time: self.process.hybrid_clock.get_latest_time(),
-            ..self.locks.build_report(keys)
+    pub fn open_stream(&mut self, shard_id: ShardId, host_id: HostId, start: Box<StreamStart>) {
+        let sender = self.hosts[&host_id].get_sender().expect("the host is connected");
+        let message = ClientHostMessage::Open { shard_id, raft_index: self.raft_index, start };
+        queue_or_close(&sender, &message, Delivery::Immediate);
+        let stream = ShardStream {
+            host_id,
+            sender,
+            requests: HashMap::default(),
+            grant_count: 0,
+            reported_grant_count: 0,
         };
-        self.process.open_inodes.mark_reported(&report.open_inodes);
-        report
+        self.streams.insert(shard_id, stream);
     }
 
-    fn close_shard_streams(&mut self, is_closed: impl Fn(ShardId, &ShardStream) -> bool) {
-        let Shards { streams, lock_waits, .. } = &mut self.shards;
-        for (shard_id, _) in streams.extract_if(.., |shard_id, stream| is_closed(*shard_id, stream)) {
-            self.locks.discard_revocations(shard_id);
-            lock_waits.retain(|_, wait| !wait.awaits_shard(shard_id));
+    /// Resumes the operations that wait for the closed streams, and returns their shards.
+    pub fn close_streams(&mut self, is_closed: impl Fn(ShardId, HostId) -> bool) -> Vec<ShardId> {
+        let mut shard_ids = Vec::new();
+        for (shard_id, _) in
+            self.streams.extract_if(.., |shard_id, stream| is_closed(*shard_id, stream.host_id))
+        {
+            self.lock_waits.retain(|_, wait| !wait.awaits_shard(shard_id));
+            shard_ids.push(shard_id);
         }
-        self.answer_revocations();
-        self.signals.state_changed.notify_waiters();
-    }
-
-    fn apply_shard_message(&mut self, shard_id: ShardId, message: ServerShardMessage) {
-        // A shard that has left the map may still send grants. Its successor does not know of them.
-        if self.shards.streams.contains_key(&shard_id) {
-            match message {
-                ServerShardMessage::Lock(message) => self.apply_lock_message(shard_id, message),
-                ServerShardMessage::Change(message) => self.apply_change_message(message),
-            }
-        }
+        shard_ids
     }
 
     /// The stream to `shard_id` is open.
-    fn send_shard_request(
+    pub fn send_request(
         &mut self,
         shard_id: ShardId,
+        request_id: RequestId,
         request: ShardRequest,
-        create_message: impl FnOnce(RequestId) -> ClientLockMessage,
+        message: ClientLockMessage,
     ) {
-        let request_id = self.advance_tick();
-        self.shards
-            .streams
-            .get_mut(&shard_id)
-            .expect("the stream is open")
-            .requests
-            .insert(request_id, request);
-        self.shards.queue_message(shard_id, create_message(request_id), false);
+        self.streams.get_mut(&shard_id).expect("the stream is open").requests.insert(request_id, request);
+        self.queue_message(shard_id, message, Delivery::Immediate);
     }
 
-    pub fn remove_shard_request(&mut self, shard_id: ShardId, request_id: RequestId) -> Option<ShardRequest> {
-        let requests = &mut self.shards.streams.get_mut(&shard_id)?.requests;
-        if requests.len() >= MAX_OUTSTANDING_REQUESTS {
-            self.signals.state_changed.notify_waiters();
-        }
-        requests.remove(&request_id)
+    pub fn remove_request(&mut self, shard_id: ShardId, request_id: RequestId) -> Option<ShardRequest> {
+        self.streams.get_mut(&shard_id)?.requests.remove(&request_id)
     }
-}
 
-impl Shared {
-    /// Sends a request to the shard of `key`, on successive streams until it is answered.
-    pub async fn call_shard<Reply>(
-        &self,
-        key: &Key,
-        create_request: impl Fn(oneshot::Sender<Reply>) -> ShardRequest,
-        create_message: impl Fn(RequestId) -> ClientLockMessage,
-    ) -> Result<Reply, ClientError> {
-        loop {
-            let try_send = |state: &mut State| {
-                let shard_id =
-                    Some(state.shards.map.find_shard(key)).filter(|id| state.shards.accepts_request(*id))?;
-                let (sender, receiver) = oneshot::channel();
-                state.send_shard_request(shard_id, create_request(sender), &create_message);
-                Some(receiver)
-            };
-            if let Ok(reply) = self.wait_until(try_send).await?.await {
-                return Ok(reply);
-            }
-        }
+    pub fn accepts_request(&self, shard_id: ShardId) -> bool {
+        self.streams.get(&shard_id).is_some_and(|stream| stream.requests.len() < MAX_OUTSTANDING_REQUESTS)
     }
 }

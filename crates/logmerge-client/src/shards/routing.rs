@@ -8,10 +8,11 @@ use logmerge_rpc::messages::{
     ClientChangeMessage, ClientLockMessage, ClientShardMessage, LockMode, Release, ShardId, Transfer,
     UsedInodes,
 };
-use logmerge_runtime::{HashMap, HashSet};
+use logmerge_runtime::{HashMap, HashSet, Settings};
 
 use super::Shards;
-use crate::state::State;
+use crate::delivery::Delivery;
+use crate::locks::LockCache;
 
 /// A shard remembers each grant until a release counts it. This many cause an empty release.
 const MAX_UNREPORTED_GRANTS: u64 = 32;
@@ -32,12 +33,12 @@ impl Shards {
         &self,
         parts: impl IntoIterator<Item = (ShardId, Part)>,
         create_message: impl Fn(Vec<Part>) -> Message,
-        is_deferred: bool,
+        delivery: Delivery,
     ) {
         let mut by_shard = BTreeMap::<ShardId, Vec<Part>>::new();
         parts.into_iter().for_each(|(shard_id, part)| by_shard.entry(shard_id).or_default().push(part));
         for (shard_id, parts) in by_shard {
-            self.queue_message(shard_id, create_message(parts), is_deferred);
+            self.queue_message(shard_id, create_message(parts), delivery);
         }
     }
 
@@ -46,36 +47,29 @@ impl Shards {
             Vec::from_iter(self.map.split_range(&inodes.to_lock_range()).map(|part| (part.0, *inodes)))
         })
     }
-}
 
-impl State {
     /// Sends `message` to the shard of `key`.
     pub fn send_to_shard(&self, key: &Key, message: ClientLockMessage) {
-        self.shards.queue_message(self.shards.map.find_shard(key), message, false);
+        self.queue_message(self.map.find_shard(key), message, Delivery::Immediate);
     }
 
-    pub fn send_change_message(&self, message: ClientChangeMessage) {
-        self.queue_change_message(message, false);
-    }
-
-    /// A deferred message shares the next packet to its host, which leaves at the latest with the next lease renewal.
-    pub fn queue_change_message(&self, message: ClientChangeMessage, is_deferred: bool) {
+    pub fn queue_change_message(&self, message: ClientChangeMessage, delivery: Delivery) {
         use ClientChangeMessage::{EndUses, StartUses};
-        let shards = &self.shards;
+
         match &message {
-            StartUses(uses) => shards.queue_parts(shards.split_uses(uses), StartUses, is_deferred),
-            EndUses(uses) => shards.queue_parts(shards.split_uses(uses), EndUses, is_deferred),
+            StartUses(uses) => self.queue_parts(self.split_uses(uses), StartUses, delivery),
+            EndUses(uses) => self.queue_parts(self.split_uses(uses), EndUses, delivery),
             _ => {
                 let key = Key::for_inode(message.get_inode().expect("the other messages have one inode"));
-                shards.queue_message(shards.map.find_shard(&key), message, is_deferred);
+                self.queue_message(self.map.find_shard(&key), message, delivery);
             }
         }
     }
 
     /// The message is deferred.
     pub fn reclaim_locks(&self, ranges: &[KeyRange]) {
-        let parts = ranges.iter().flat_map(|range| self.shards.map.split_range(range));
-        self.shards.queue_parts(parts, ClientLockMessage::ReclaimLocks, true);
+        let parts = ranges.iter().flat_map(|range| self.map.split_range(range));
+        self.queue_parts(parts, ClientLockMessage::ReclaimLocks, Delivery::Deferred);
     }
 
     /// Fills in `grant_count`. Only the part for `revoking_shard_id` answers the revocation, but all parts of an answer are sent
@@ -91,7 +85,7 @@ impl State {
             awaited_transaction,
             grant_count: _,
         } = release;
-        let (map, mut parts) = (&self.shards.map, BTreeMap::<ShardId, Release>::new());
+        let (map, mut parts) = (&self.map, BTreeMap::<ShardId, Release>::new());
         parts.extend(
             revoking_shard_id.map(|shard_id| (shard_id, Release { revocation_id, ..Release::default() })),
         );
@@ -111,17 +105,18 @@ impl State {
             parts.entry(map.find_shard(&Key::for_inode(inode))).or_default().open_inodes.push(inode);
         }
         for (shard_id, part) in parts {
-            let Some(stream) = self.shards.streams.get_mut(&shard_id) else { continue };
+            let Some(stream) = self.streams.get_mut(&shard_id) else { continue };
             stream.reported_grant_count = stream.grant_count;
             let part =
                 Release { grant_count: stream.grant_count, recipient, time, awaited_transaction, ..part };
-            let is_deferred = revocation_id.is_none() && awaited_transaction == 0;
-            self.shards.queue_message(shard_id, ClientLockMessage::Release(part), is_deferred);
+            let is_voluntary = revocation_id.is_none() && awaited_transaction == 0;
+            let delivery = if is_voluntary { Delivery::Deferred } else { Delivery::Immediate };
+            self.queue_message(shard_id, ClientLockMessage::Release(part), delivery);
         }
     }
 
     pub(super) fn report_grant_counts(&mut self) {
-        let streams = self.shards.streams.iter();
+        let streams = self.streams.iter();
         let due = streams
             .filter(|(_, stream)| stream.grant_count >= stream.reported_grant_count + MAX_UNREPORTED_GRANTS);
         for shard_id in Vec::from_iter(due.map(|(shard_id, _)| *shard_id)) {
@@ -129,43 +124,55 @@ impl State {
         }
     }
 
-    fn get_directory_notices(&mut self) -> &mut DirectoryNotices {
-        let (now, notices) = (self.get_monotonic_time(), &mut self.shards.directory_notices);
+    fn get_directory_notices(
+        &mut self,
+        now: Duration,
+        latest_time: HybridTime,
+        settings: &Settings,
+    ) -> &mut DirectoryNotices {
+        let notices = &mut self.directory_notices;
         if now >= notices.reset_time {
             notices.notified = HashSet::default();
-            let window = self.environment.settings.compute_lock_timeouts().writer_window;
-            let window_start =
-                self.process.hybrid_clock.get_latest_time().saturating_sub(window.as_nanos() as u64);
+            let window = settings.compute_lock_timeouts().writer_window;
+            let window_start = latest_time.saturating_sub(window.as_nanos() as u64);
             notices.committed_ctimes.retain(|_, ctime| *ctime > window_start);
-            notices.reset_time = now + self.environment.settings.commit_interval / 2;
+            notices.reset_time = now + settings.commit_interval / 2;
         }
         notices
     }
 
-    /// The ctime of this client's last change to a shared directory. May be 0 if that is older than `writer_window`.
-    pub fn get_own_ctime(&self, directory: InodeNumber) -> HybridTime {
-        let uncommitted =
-            self.items.get_uncommitted(&Key::for_directory_time(directory)).and_then(|change| change.ctime);
-        uncommitted.or(self.shards.directory_notices.committed_ctimes.get(&directory).copied()).unwrap_or(0)
+    pub fn get_committed_ctime(&self, directory: InodeNumber) -> Option<HybridTime> {
+        self.directory_notices.committed_ctimes.get(&directory).copied()
     }
 
     /// Call it with the items of each commit record that is sent.
-    pub fn notify_directory_shards(&mut self, items: &[Item]) {
+    pub fn notify_directory_shards(
+        &mut self,
+        items: &[Item],
+        held: &LockCache,
+        settings: &Settings,
+        now: Duration,
+        latest_time: HybridTime,
+    ) {
         for Item { key, sequence, .. } in
             items.iter().filter(|item| item.key.kind() == Some(KeyKind::DirectoryTime))
         {
-            let is_shared = self.locks.held().get_mode(key) == Some(LockMode::ConcurrentWrite);
+            let is_shared = held.get_mode(key) == Some(LockMode::ConcurrentWrite);
             let Some(directory) = key.parse_fields().filter(|_| is_shared).map(|fields| fields.inode) else {
                 continue;
             };
-            let notices = self.get_directory_notices();
+            let notices = self.get_directory_notices(now, latest_time, settings);
             notices.committed_ctimes.insert(directory, *sequence);
             // A directory whose other names this client holds is not contended.
             let is_due = notices.notified.insert(directory)
-                && self.locks.held().get_mode(&Key::for_entry(directory, &[])) != Some(LockMode::Exclusive);
+                && held.get_mode(&Key::for_entry(directory, &[])) != Some(LockMode::Exclusive);
             let range = KeyRange::for_inodes(directory, directory);
-            for (shard_id, _) in self.shards.map.split_range(&range).filter(|_| is_due) {
-                self.shards.queue_message(shard_id, ClientShardMessage::DirectoryCommitted(directory), true);
+            for (shard_id, _) in self.map.split_range(&range).filter(|_| is_due) {
+                self.queue_message(
+                    shard_id,
+                    ClientShardMessage::DirectoryCommitted(directory),
+                    Delivery::Deferred,
+                );
             }
         }
     }

@@ -8,13 +8,13 @@ use tokio::sync::oneshot;
 
 use super::State;
 use crate::commit::PendingRecord;
+use crate::delivery::Delivery;
 use crate::items::{FrozenTransaction, TransactionHandle};
-use crate::session::stream::PendingRequest;
+use crate::session::PendingRequest;
 
 impl State {
     pub fn request_commit(&mut self) {
-        let open = &mut self.items.open;
-        if open.first_write_time.is_some() && !std::mem::replace(&mut open.is_commit_requested, true) {
+        if self.items.request_commit() {
             self.signals.commit_needed.notify_one();
         }
     }
@@ -27,8 +27,8 @@ impl State {
     /// Like `start_commit`, for the operations of the current client id.
     pub fn start_own_commit(&mut self) -> TransactionHandle {
         self.request_commit();
-        match self.items.frozen.back() {
-            _ if self.items.open.first_write_time.is_some() => self.items.open.handle.clone(),
+        match self.items.frozen().back() {
+            _ if self.items.open().first_write_time.is_some() => self.items.open().handle.clone(),
             Some(frozen) => frozen.contents.handle.clone(),
             None => {
                 let handle = TransactionHandle::default();
@@ -48,7 +48,8 @@ impl State {
             self.metrics.commits.inc();
             self.metrics.committed_items.inc_by(pending.items.len() as u64);
             self.process.record_commit(pending.sequence);
-            for frozen in self.items.frozen.iter().take_while(|frozen| frozen.sequence <= pending.sequence) {
+            for frozen in self.items.frozen().iter().take_while(|frozen| frozen.sequence <= pending.sequence)
+            {
                 frozen.contents.handle.set_outcome(Some(pending.sequence));
             }
         }
@@ -64,7 +65,7 @@ impl State {
 
     /// Starts a new open transaction. Returns the previous one, unless its changes cancelled each other.
     pub fn freeze_transaction(&mut self) -> Option<Arc<FrozenTransaction>> {
-        let contents = std::mem::take(&mut self.items.open);
+        let contents = self.items.take_open_transaction();
         self.signals.state_changed.notify_waiters();
         if contents.change_count == 0 {
             assert!(contents.released_blocks.is_empty(), "blocks released without a change");
@@ -78,8 +79,15 @@ impl State {
 
     /// Sends a record whose blocks are durable. The receiver gets its outcome.
     pub fn send_record(&mut self, record: PendingRecord) -> oneshot::Receiver<CommitOutcome> {
-        self.queue_message(&record.message, false);
-        self.notify_directory_shards(&record.items);
+        self.session.queue_message(&record.message, Delivery::Immediate);
+        let (now, latest_time) = (self.get_monotonic_time(), self.process.hybrid_clock.get_latest_time());
+        self.shards.notify_directory_shards(
+            &record.items,
+            self.locks.held(),
+            &self.environment.settings,
+            now,
+            latest_time,
+        );
         let outcome = self.commits.add_record(record);
         self.answer_revocations();
         outcome
@@ -111,7 +119,7 @@ impl State {
         self.answer_revocations();
         for transaction in transactions {
             self.predictor.record_commit(&transaction.changes);
-            self.return_credit(transaction.contents.credit);
+            self.session.queue_messages(self.credit.return_credit(transaction.contents.credit));
         }
     }
 

@@ -46,7 +46,8 @@ impl State {
         if self.operations.unpin_suspended_operations(now, stall_timeout) {
             self.answer_revocations();
         }
-        let commit_start_time = self.items.frozen.front().and_then(|frozen| frozen.contents.first_write_time);
+        let commit_start_time =
+            self.items.frozen().front().and_then(|frozen| frozen.contents.first_write_time);
         let can_commit = has_write_progress || commit_start_time.is_none_or(|time| now < time + lease);
         let revocation_time = (self.locks.revocations().first())
             .filter(|oldest| {
@@ -55,14 +56,14 @@ impl State {
             .map(|oldest| oldest.received_time);
         // For the leader, an early release answers its revocation only when a record applies, and the first may be refused.
         let release_time = self.locks.early_releases().get_oldest_time();
-        let credit_time = commit_start_time.filter(|_| self.credit.is_revoked);
+        let credit_time = commit_start_time.filter(|_| self.credit.is_revoked());
         let awaits_slow_commit = [revocation_time, release_time, credit_time]
             .into_iter()
             .flatten()
             .any(|time| now > time + self.environment.settings.compute_lock_timeouts().extension_delay);
         // The update of a path can wait for a third client until its fence. By then, unreachable stores have failed a load.
         let awaits_other_client = !self.has_recent_load_failure()
-            && (self.get_unanswered_change_time())
+            && (self.inode_uses.get_unanswered_change_time())
                 .is_some_and(|time| (time + lease * 2 / 3..time + lease * 3).contains(&now));
         let PeriodDelays { is_writing_back, has_slow_load } = self.revocation_delays.finish_period();
         if ((is_writing_back || awaits_other_client) && can_commit)

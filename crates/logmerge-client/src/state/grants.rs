@@ -4,18 +4,24 @@ use std::sync::Arc;
 
 use logmerge_format::{Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{Grant, LockMode, ServerLockMessage, ShardId};
-use tokio::sync::oneshot;
+use tokio::sync::{OnceCell, oneshot};
 
 use super::State;
 use crate::contexts::{OperationId, RequestHistory, UnlockedTime};
 use crate::items::ViewSlot;
+use crate::keys::get_view_bounds;
 use crate::shards::{GrantedPart, ShardRequest};
 
 impl State {
     pub fn apply_lock_message(&mut self, shard_id: ShardId, message: ServerLockMessage) {
         match message {
             ServerLockMessage::Grant(grant) => {
-                let part = self.record_grant(shard_id, grant.request_id, grant.ticket);
+                let request = self.remove_shard_request(shard_id, grant.request_id);
+                let part = self.shards.count_grant(shard_id, request).and_then(|wait_id| {
+                    let (ticket, now) = ((shard_id, grant.ticket), self.get_monotonic_time());
+                    let Self { shards, operations, process, metrics, .. } = self;
+                    shards.record_granted_part(wait_id, ticket, now, operations, &mut process.ticks, metrics)
+                });
                 self.apply_grant(*grant, part);
             }
             ServerLockMessage::Revoke(revocation) => self.add_revocation(shard_id, revocation),
@@ -37,7 +43,8 @@ impl State {
         }
     }
 
-    /// See [`Self::send_lock_requests`].
+    /// The receiver completes after the last grant, or when a stream ends. Returns `None` if `locks` cannot be requested until the
+    /// state changes.
     pub fn request_locks(
         &mut self,
         operation_id: Option<OperationId>,
@@ -51,7 +58,19 @@ impl State {
             .into_iter()
             .map(|(required, mode)| predictor.build_lock_spec(view, required, mode))
             .collect();
-        self.send_lock_requests(operation_id, history, locks)
+        let wait = self.shards.plan_lock_requests(history, locks, self.get_lock_view())?;
+        Some(self.shards.send_lock_requests(wait, operation_id, &mut self.process.ticks, &self.metrics))
+    }
+
+    /// Returns the view slot of the lock range `required`, which must be readable.
+    pub fn get_view_slot(&mut self, required: &KeyRange) -> Arc<ViewSlot> {
+        if let Some(slot) = self.items.views().get(required) {
+            return slot.clone();
+        }
+        let range = self.locks.held().extend_readable_range(required, &get_view_bounds(required));
+        let slot = Arc::new(ViewSlot { range, view: OnceCell::new(), created_tick: self.advance_tick() });
+        self.items.views_mut().insert(&slot.range, slot.clone());
+        slot
     }
 
     pub(super) fn add_granted_lock(&mut self, range: &KeyRange, mode: LockMode) {
@@ -80,13 +99,13 @@ impl State {
                 mode.includes(LockMode::Shared) && !self.locks.held().is_held(range, LockMode::Shared);
             if needs_view && !self.shards.has_own_commits(&view, range) {
                 // The first read requests a newer view.
-                self.items.views.remove_range(range);
+                self.items.views_mut().remove_range(range);
             } else if needs_view {
                 let slot = slot.get_or_insert_with(|| {
-                    self.items.views.add_view_size(&view);
+                    self.items.views().add_view_size(&view);
                     Arc::new(ViewSlot { range: range.clone(), view: view.clone().into(), created_tick: tick })
                 });
-                self.items.views.insert(range, slot.clone());
+                self.items.views_mut().insert(range, slot.clone());
             }
             self.add_granted_lock(range, *mode);
         }

@@ -1,14 +1,20 @@
-//! Everything that the client's [lock](StateLock) protects. Methods on it never wait.
+//! Holds the components under the client's [lock](StateLock), and connects them: a method here passes an event to one component,
+//! and its effects to the others. No method waits.
 
+mod advisory;
 mod commits;
+mod credit;
 mod deadlines;
 mod grants;
 mod hybrid_clock;
 mod lease;
 mod lock;
+mod operation_log;
 mod process;
 mod releases;
 mod revocations;
+mod session;
+mod shards;
 mod shared_directories;
 mod signals;
 mod transfers;
@@ -16,37 +22,35 @@ mod transfers;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, InodeNumber};
-use logmerge_rpc::messages::{AdvisoryLockSet, StoreStall};
+use logmerge_format::{HybridTime, InodeNumber};
+use logmerge_rpc::messages::LockMode;
 use logmerge_runtime::Environment;
 
 pub(crate) use self::lock::StateLock;
 pub(crate) use self::process::Lifecycle;
 use self::process::ProcessState;
-pub(crate) use self::signals::Signals;
+pub(crate) use self::signals::{Invalidation, Signals};
+use crate::advisory::AdvisoryLocks;
 use crate::commit::Commits;
 use crate::contexts::BlockedOperations;
 use crate::credit::CreditAccount;
-use crate::inode_uses::InodeUses;
+use crate::inode_uses::{InodeUses, UseProtocol};
 use crate::inodes::FreeInodes;
 use crate::items::Items;
-use crate::listener::Invalidation;
 use crate::locks::{LockView, Locks, RevocationDelays, WriterProbes};
 use crate::metrics::ClientMetrics;
 use crate::prefetch::{LockPredictor, create_predictor};
-use crate::session::stream::Stream;
+use crate::session::Session;
 use crate::shards::Shards;
 
-/// A fence replaces all of it but `process`.
+/// A fence replaces all components but `process`, `inode_uses` and `advisory`.
 pub(crate) struct State {
     pub environment: Environment,
     pub metrics: ClientMetrics,
     pub signals: Arc<Signals>,
     pub process: ProcessState,
 
-    pub client_id: Option<ClientId>,
-    /// Holds what belongs to one connection to the leader.
-    pub stream: Option<Stream>,
+    pub session: Session,
     pub inode_uses: InodeUses,
     pub shards: Shards,
     pub locks: Locks,
@@ -56,14 +60,7 @@ pub(crate) struct State {
     pub credit: CreditAccount,
     pub free_inodes: FreeInodes,
 
-    /// Survives a fence.
-    pub advisory_locks: AdvisoryLockSet,
-    /// The id under which `advisory_locks` were held, until the next registration has reclaimed them.
-    pub fenced_client_id: Option<ClientId>,
-    /// As last reported to the leader.
-    pub store_stall: Option<StoreStall>,
-    /// Survives a fence.
-    pub lock_attempts: Vec<crate::advisory::LockAttempt>,
+    pub advisory: AdvisoryLocks,
     pub operations: BlockedOperations,
     pub commits: Commits,
     pub revocation_delays: RevocationDelays,
@@ -96,7 +93,7 @@ impl State {
             metrics,
             signals,
             process: ProcessState::default(),
-            client_id: None,
+            session: Session::default(),
             shards: Shards::default(),
             locks: Locks::default(),
             inode_uses: InodeUses::default(),
@@ -104,13 +101,9 @@ impl State {
             credit: CreditAccount::default(),
             free_inodes: FreeInodes::default(),
 
-            advisory_locks: AdvisoryLockSet::default(),
-            fenced_client_id: None,
-            store_stall: None,
-            lock_attempts: Vec::new(),
+            advisory: AdvisoryLocks::default(),
             operations: BlockedOperations::default(),
             commits: Commits::default(),
-            stream: None,
 
             revocation_delays: RevocationDelays::default(),
         }
@@ -127,9 +120,7 @@ impl State {
             commits,
             process: std::mem::take(&mut self.process),
             inode_uses: self.inode_uses.reset_registration(open_inodes),
-            advisory_locks: std::mem::take(&mut self.advisory_locks),
-            fenced_client_id: self.client_id.or(self.fenced_client_id),
-            lock_attempts: std::mem::take(&mut self.lock_attempts),
+            advisory: self.advisory.reset_registration(self.session.client_id()),
             ..Self::new(self.environment.clone(), self.metrics.clone(), self.signals.clone())
         };
         std::mem::replace(self, rejoining).items
@@ -137,6 +128,19 @@ impl State {
 
     pub fn get_lock_view(&self) -> LockView<'_> {
         borrow_lock_view!(self)
+    }
+
+    pub fn get_use_protocol(&mut self) -> UseProtocol<'_> {
+        UseProtocol {
+            uses: &mut self.inode_uses,
+            ticks: &mut self.process.ticks,
+            shards: &self.shards,
+            open_inodes: &self.process.open_inodes,
+            client_id: self.session.client_id(),
+            environment: &self.environment,
+            metrics: &self.metrics,
+            state_changed: &self.signals.state_changed,
+        }
     }
 
     fn split_predictor(&mut self) -> (&mut dyn LockPredictor, LockView<'_>) {
@@ -149,7 +153,7 @@ impl State {
     }
 
     pub fn advance_tick(&mut self) -> u64 {
-        self.process.advance_tick()
+        self.process.ticks.advance()
     }
 
     pub fn get_monotonic_time(&self) -> Duration {
@@ -174,7 +178,7 @@ impl State {
 
     /// Brings the fields up to date that operations change only through atomic counters.
     pub fn collect_operation_totals(&mut self) {
-        self.items.open.collect_growth(&mut self.items.open_growth, &mut self.credit.available);
+        self.credit.spend_credit(self.items.collect_growth());
         self.free_inodes.remove_taken_inodes();
     }
 
@@ -189,18 +193,15 @@ impl State {
             || self.get_protected_tick(),
             || false,
         );
-        if self.items.views.is_generation_full() {
-            self.items.views.start_generation(self.get_protected_tick());
+        if self.items.views().is_generation_full() {
+            let protected_tick = self.get_protected_tick();
+            self.items.views_mut().start_generation(protected_tick);
         }
     }
 
     /// Queues a call of the listener. Returns `false` if there is nothing to invalidate.
-    pub fn start_invalidation(
-        &mut self,
-        inodes: Vec<InodeNumber>,
-        retained: Option<crate::LockMode>,
-    ) -> bool {
-        if self.process.listener.is_none() || inodes.is_empty() {
+    pub fn start_invalidation(&mut self, inodes: Vec<InodeNumber>, retained: Option<LockMode>) -> bool {
+        if !self.process.has_listener || inodes.is_empty() {
             return false;
         }
         self.process.invalidations.add_inodes(&inodes);

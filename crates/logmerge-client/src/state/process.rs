@@ -1,16 +1,15 @@
 //! The part of the state that survives a fence.
 
 use std::collections::BTreeSet;
-use std::sync::Weak;
 
 use logmerge_format::Sequence;
 use logmerge_rpc::messages::{RaftPosition, Refusal, WitnessRecord};
 
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
-use crate::ClientListener;
 use crate::inodes::{OpenInodes, RunningInvalidations};
-use crate::replay::ReplayGate;
+use crate::operation_log::ReplayGate;
+use crate::ticks::Ticks;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Lifecycle {
@@ -24,7 +23,7 @@ pub(crate) enum Lifecycle {
 
 #[derive(Default)]
 pub(crate) struct ProcessState {
-    pub listener: Option<Weak<dyn ClientListener>>,
+    pub has_listener: bool,
     pub hybrid_clock: HybridClock,
     pub lease: Lease,
     /// From the last `Opened`, advanced by each later view, allocation and commit.
@@ -37,7 +36,7 @@ pub(crate) struct ProcessState {
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,
     lifecycle: Lifecycle,
-    tick: u64,
+    pub(super) ticks: Ticks,
     /// The highest sequence that the client has issued or seen.
     max_sequence: Sequence,
     last_commit_sequence: Sequence,
@@ -52,14 +51,8 @@ impl ProcessState {
         self.lifecycle = self.lifecycle.max(lifecycle);
     }
 
-    /// A logical clock that orders cache use and provides unique ids.
     pub fn tick(&self) -> u64 {
-        self.tick
-    }
-
-    pub(super) fn advance_tick(&mut self) -> u64 {
-        self.tick += 1;
-        self.tick
+        self.ticks.current()
     }
 
     pub fn observe_position(&mut self, position: RaftPosition) {

@@ -23,7 +23,7 @@ impl State {
                     let transfers = self.build_transfers(&offers);
                     self.release_voluntarily(locks, transfers);
                 }
-                Some(PeriodAction::Reclaim(ranges)) => self.reclaim_locks(&ranges),
+                Some(PeriodAction::Reclaim(ranges)) => self.shards.reclaim_locks(&ranges),
                 None => break,
             }
         }
@@ -80,7 +80,7 @@ impl State {
     fn send_release(&mut self, revoking_shard_id: Option<ShardId>, mut release: Release) {
         tracing::trace!(ranges = ?release.ranges, revocation_id = release.revocation_id, "releasing locks");
         let ranges = release.ranges.clone();
-        ranges.iter().for_each(|(range, retained)| self.prepare_inode_release(range, *retained));
+        ranges.iter().for_each(|(range, retained)| self.get_use_protocol().prepare_release(range, *retained));
         if let Some(held_parts) = release.revocation_id.and_then(|_| self.locks.list_held_names(&ranges[0])) {
             release.ranges.splice(..1, held_parts);
         }
@@ -89,7 +89,7 @@ impl State {
             .flat_map(|(range, _)| self.process.open_inodes.iter_locked(range))
             .collect::<Vec<_>>();
         self.process.open_inodes.mark_reported(&open_inodes);
-        self.queue_release(
+        self.shards.queue_release(
             Release { open_inodes, time: self.process.hybrid_clock.get_latest_time(), ..release },
             revoking_shard_id,
         );

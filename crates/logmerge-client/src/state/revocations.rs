@@ -89,7 +89,7 @@ impl State {
         if self.get_lock_view().is_invalidating(required) {
             return Some(RevocationPhase::InvalidatingPages);
         } else if self.operations.is_pinned(required, retained)
-            || self.iter_pinned_parts().any(is_part_pinned)
+            || self.shards.iter_pinned_parts(&self.operations).any(is_part_pinned)
         {
             return Some(RevocationPhase::AwaitingPins);
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::Key;
+use logmerge_format::{HybridTime, InodeNumber, Key};
 use logmerge_rpc::messages::WriterProbe;
 
 use super::State;
@@ -20,13 +20,20 @@ impl State {
         self.signals.probe_received.notify_one();
     }
 
+    /// The ctime of this client's last change to a shared directory. May be 0 if that is older than `writer_window`.
+    fn get_own_ctime(&self, directory: InodeNumber) -> HybridTime {
+        let uncommitted =
+            self.items.get_uncommitted(&Key::for_directory_time(directory)).and_then(|change| change.ctime);
+        uncommitted.or(self.shards.get_committed_ctime(directory)).unwrap_or(0)
+    }
+
     pub fn answer_writer_probes(&mut self) {
         let mut probes = std::mem::take(&mut self.writer_probes);
         let get_own_ctime = |directory| self.get_own_ctime(directory);
         for (directory, answer) in
             probes.take_answers(self.get_monotonic_time(), &self.operations, get_own_ctime)
         {
-            self.send_to_shard(&Key::for_directory_time(directory), answer);
+            self.shards.send_to_shard(&Key::for_directory_time(directory), answer);
         }
         self.writer_probes = probes;
     }

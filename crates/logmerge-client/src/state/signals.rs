@@ -1,8 +1,8 @@
 //! Notifications from the state to the client's tasks.
 
+use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::LockMode;
 use tokio::sync::{Notify, mpsc};
-
-use crate::listener::Invalidation;
 
 /// Wakes the tasks that wait for the state.
 pub(crate) struct Signals {
@@ -31,4 +31,9 @@ impl Signals {
             invalidations,
         }
     }
+}
+
+pub(crate) struct Invalidation {
+    pub inodes: Vec<InodeNumber>,
+    pub retained: Option<LockMode>,
 }

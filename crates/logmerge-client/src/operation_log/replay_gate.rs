@@ -48,15 +48,15 @@ impl ReplayGate {
         }
     }
 
-    pub(super) fn for_replay(last_transaction: Option<TransactionHandle>) -> Self {
+    pub(crate) fn for_replay(last_transaction: Option<TransactionHandle>) -> Self {
         Self { phase: Phase::Replaying, last_transaction, released_inodes: Vec::new() }
     }
 
-    pub(super) fn take_released_inodes(&mut self) -> Vec<RangeInclusive<InodeNumber>> {
+    pub(crate) fn take_released_inodes(&mut self) -> Vec<RangeInclusive<InodeNumber>> {
         std::mem::take(&mut self.released_inodes)
     }
 
-    pub(super) fn start_finishing(&mut self) {
+    pub(crate) fn start_finishing(&mut self) {
         self.phase = Phase::Finishing;
     }
 }

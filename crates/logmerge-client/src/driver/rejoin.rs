@@ -9,7 +9,7 @@ use logmerge_format::{SegmentId, StoreId};
 use logmerge_rpc::ServerClient;
 use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 
-use crate::client::Shared;
+use crate::shared::Shared;
 use crate::state::Lifecycle;
 
 /// The request and its answer each exceed a jumbo frame, since a path that passes only small packets carries no block.

@@ -3,7 +3,7 @@
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::LockMode;
 
-use crate::replay::Fingerprint;
+use crate::operation_log::Fingerprint;
 use crate::{Blocked, Client, Operation};
 
 impl Operation<'_> {

@@ -13,7 +13,7 @@ const REGULAR_FILE_TYPE: u32 = 8;
 pub(crate) struct Fingerprint(u64);
 
 impl Fingerprint {
-    pub(super) const ABSENT: Self = Self(0);
+    pub(crate) const ABSENT: Self = Self(0);
 
     pub fn for_item(key: &Key, value: Option<&Bytes>) -> Self {
         let Some(value) = value else { return Self::ABSENT };
@@ -23,7 +23,7 @@ impl Fingerprint {
     }
 
     /// Omits what a write changes. Returns `None` unless the item is the inode of a regular file.
-    pub(super) fn for_file_permissions(key: &Key, value: Option<&Bytes>) -> Option<Self> {
+    pub(crate) fn for_file_permissions(key: &Key, value: Option<&Bytes>) -> Option<Self> {
         let value = value.filter(|_| key.kind() == Some(KeyKind::Inode))?;
         let InodeValue { mode, uid, gid, link_count, flags, .. } = InodeValue::decode(value).ok()?;
         let fields =
@@ -32,21 +32,21 @@ impl Fingerprint {
             .then(|| Self(xxh3_64(fields.as_flattened()) << 1 | u64::from(link_count == 0)))
     }
 
-    pub(super) fn for_items(items: &[(Key, Bytes)]) -> Self {
+    pub(crate) fn for_items(items: &[(Key, Bytes)]) -> Self {
         let add_item = |hash, (key, value): &(Key, Bytes)| {
             xxh3_64_with_seed(value, xxh3_64_with_seed(key.as_bytes(), hash))
         };
         Self(items.iter().fold(0, add_item) << 1)
     }
 
-    pub(super) fn is_of_orphan(self) -> bool {
+    pub(crate) fn is_of_orphan(self) -> bool {
         self.0 & 1 == 1
     }
 }
 
 /// What a replay does with an operation whose reads differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) enum Role {
+pub(crate) enum Role {
     /// It stops there.
     #[default]
     Call,
@@ -58,10 +58,10 @@ pub(super) enum Role {
 
 #[derive(PartialEq)]
 pub(crate) struct Scan {
-    pub(super) range: KeyRange,
-    pub(super) mode: LockMode,
-    pub(super) limit: usize,
-    pub(super) fingerprint: Fingerprint,
+    pub(crate) range: KeyRange,
+    pub(crate) mode: LockMode,
+    pub(crate) limit: usize,
+    pub(crate) fingerprint: Fingerprint,
 }
 
 /// Reads of chunks are no steps: a file's inode item changes with its contents, and every access reads that item.
@@ -113,7 +113,7 @@ pub(crate) enum Step {
 }
 
 impl Step {
-    pub(super) fn is_write(&self) -> bool {
+    pub(crate) fn is_write(&self) -> bool {
         use Step::*;
         matches!(
             self,
@@ -126,7 +126,7 @@ impl Step {
         )
     }
 
-    pub(super) fn get_written_key(&self) -> Option<Key> {
+    pub(crate) fn get_written_key(&self) -> Option<Key> {
         match self {
             Self::Put(key, _)
             | Self::Delete(key)
@@ -140,7 +140,7 @@ impl Step {
     }
 
     /// Equal steps have equal hashes.
-    pub(super) fn get_answer_hash(&self) -> u64 {
+    pub(crate) fn get_answer_hash(&self) -> u64 {
         match self {
             Self::Read { key, fingerprint: Fingerprint::ABSENT, .. } => xxh3_64(key.as_bytes()),
             Self::Read { fingerprint, .. }
@@ -151,7 +151,7 @@ impl Step {
         }
     }
 
-    pub(super) fn compute_size_bytes(&self) -> usize {
+    pub(crate) fn compute_size_bytes(&self) -> usize {
         size_of::<Self>()
             + match self {
                 Self::Put(_, contents) | Self::WriteChunk { contents, .. } => contents.len(),

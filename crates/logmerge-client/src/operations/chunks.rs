@@ -9,12 +9,12 @@ use bytes::Bytes;
 use logmerge_format::{CHUNK_BYTES, Chunk, DataBlock, Extent, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
-use super::cache::BlockPart;
 use super::splice::{create_zeros, needs_rewrite, rewrite_chunk, splice_extent};
+use crate::data::BlockPart;
 use crate::items::{Change, Value};
 use crate::keys::parse_item_key;
+use crate::operation_log::Step;
 use crate::operations::loader::Load;
-use crate::replay::Step;
 use crate::{Blocked, Operation};
 
 const CHUNK_SIZE: u64 = CHUNK_BYTES as u64;
@@ -201,7 +201,7 @@ impl Operation<'_> {
         for chunk_index in chunk_indexes {
             let Ok(Some(value)) = self.get_cached_value(&Key::for_data(inode, chunk_index), LockMode::Shared)
             else {
-                return self.shared.data.sequential_reads.lock().limit_readahead(inode, chunk_index);
+                return self.shared.data.limit_readahead(inode, chunk_index);
             };
             for block in value.map(Value::into_chunk).unwrap_or_default().list_blocks() {
                 self.shared.data.start_readahead(block.reference);

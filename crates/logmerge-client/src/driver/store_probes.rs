@@ -5,7 +5,7 @@ use std::convert::Infallible;
 use logmerge_rpc::messages::ClientMessage;
 use tokio::time::sleep;
 
-use crate::client::Shared;
+use crate::shared::Shared;
 
 pub(super) async fn report_unreachable_stores(shared: &Shared) -> Infallible {
     let (lease, mut had_failure) = (shared.settings().lease, false);

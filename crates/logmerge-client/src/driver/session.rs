@@ -4,26 +4,24 @@
 //! keeps its stream. It leaves only for a server that says `Ready`, so a slow leader loses no clients and a dead one is
 //! replaced as soon as its successor is elected.
 
-mod fence;
-mod rejoin;
-mod store_probes;
-mod store_stall;
-pub(crate) mod stream;
-
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
-use logmerge_rpc::messages::{ClientMessage, FenceRecord, ServerMessage};
+use logmerge_rpc::messages::{AdvisoryLock, ClientMessage, FenceRecord, ServerMessage};
 use logmerge_rpc::{Receiver, RpcError, Sender, Service};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::client::Shared;
-use crate::driver::run_commits;
-use crate::shards::maintain_connections;
+use super::commits::run_commits;
+use super::fence::FenceRecovery;
+use super::hosts::maintain_connections;
+use super::rejoin::wait_for_stores;
+use super::store_probes::report_unreachable_stores;
+use super::store_stall::report_store_stalls;
+use crate::shared::Shared;
 use crate::state::Lifecycle;
 
 const RELAY_CHECKS_PER_LEASE: u32 = 64;
@@ -172,7 +170,7 @@ async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Durati
 
 /// Runs one registration after another until the client is closed.
 pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConnection) {
-    let mut recovery = self::fence::FenceRecovery::default();
+    let mut recovery = FenceRecovery::default();
     loop {
         let mut committer = AbortOnDropHandle::new(tokio::spawn(run_commits(shared.clone())));
         let (hint_sender, leader_hints) = watch::channel(None);
@@ -180,8 +178,8 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
             biased;
             fence_record = run_registration(&shared, connection, leader_hints) => fence_record,
             never = maintain_connections(&shared, &hint_sender) => match never {},
-            never = self::store_stall::report_store_stalls(&shared) => match never {},
-            never = self::store_probes::report_unreachable_stores(&shared) => match never {},
+            never = report_store_stalls(&shared) => match never {},
+            never = report_unreachable_stores(&shared) => match never {},
             never = recovery.run_replay(&shared) => match never {},
             // Without renewals the client is fenced, so its locks do not block the cluster.
             result = &mut committer => panic!("commit task ended (result={result:?})"),
@@ -193,7 +191,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
         if recovery.handle_fence(&shared, fence_record) == Lifecycle::Closed {
             return;
         }
-        Box::pin(self::rejoin::wait_for_stores(&shared)).await;
+        Box::pin(wait_for_stores(&shared)).await;
         connection = find_leader(&shared, |_| None).await;
     }
 }
@@ -220,6 +218,18 @@ async fn run_registration(
                 find_leader(shared, |_| None).await
             }
         };
+    }
+}
+
+impl Shared {
+    /// Applies the answer to a report. Call it before the lease is renewed.
+    fn finish_lock_reclaim(&self, lost_locks: &[AdvisoryLock]) {
+        if let Some(listener) = self.get_listener().filter(|_| !lost_locks.is_empty()) {
+            listener.handle_lost_locks(lost_locks);
+        }
+        let mut state = self.state.lock();
+        state.advisory.finish_reclaim(lost_locks);
+        state.process.lost_lock_uids.extend(lost_locks.iter().map(|lock| lock.uid));
     }
 }
 
@@ -265,11 +275,14 @@ async fn run_stream(
                     let mut state = shared.state.lock();
                     state.maintain_credit();
                     state.release_idle_locks();
-                    state.maintain_inode_uses();
+                    state.get_use_protocol().maintain_uses();
                     let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
                     state.extend_revocations(progress_count > previous_count);
                     state.log_overdue_revocation();
-                    state.finish_shard_period(&shared.transport, unanswered_renewal_count == 1);
+                    let silent = state.shards.finish_period(unanswered_renewal_count == 1, |host| {
+                        shared.transport.request_route_check(host.get_address(shared.transport.server_addresses()));
+                    });
+                    silent.into_iter().for_each(|host_id| state.send(ClientMessage::HostUnreachable(host_id)));
                     state.send(ClientMessage::RenewLease { sent_at: clock.get_monotonic_time() });
                 }
             }
@@ -292,7 +305,7 @@ async fn run_stream(
                         shared.blocks.set_generation_nonce(position.generation_nonce);
                         tracing::debug!(%client_id, server_index, "session opened");
                         (is_open, unanswered_renewal_count, search) = (true, 0, None);
-                        state.client_id = Some(client_id);
+                        state.session.set_client_id(client_id);
                         state.shards.observe_raft_index(raft_index);
                         state.renew_lease(open_time, leader_time);
                         // Renewals carry idle releases, which clients that connected together would send in bursts.

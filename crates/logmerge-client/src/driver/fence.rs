@@ -6,8 +6,8 @@ use std::sync::Arc;
 use logmerge_rpc::messages::FenceRecord;
 use tokio::task::JoinSet;
 
-use crate::client::Shared;
 use crate::replay::Replay;
+use crate::shared::Shared;
 use crate::state::Lifecycle;
 
 #[derive(Default)]
@@ -21,7 +21,7 @@ impl FenceRecovery {
     /// Discards the state of the fenced registration, whose tasks have ended. Returns the lifecycle after that.
     pub fn handle_fence(&mut self, shared: &Shared, record: FenceRecord) -> Lifecycle {
         let mut state = shared.state.lock();
-        let client_id = state.client_id;
+        let client_id = state.session.client_id();
         state.confirm_applied_records(record.get_last_applied_transaction().unwrap_or(0));
         let items = state.reset_registration();
         let replay = match &mut self.replay {

@@ -25,7 +25,7 @@ const SEGMENT_STEP_COUNT: usize = 512;
 const MIN_FREE_STEP_COUNT: usize = 16;
 
 /// One completed operation.
-pub(super) struct Record {
+pub(crate) struct Record {
     pub uid: Option<u32>,
     pub role: Role,
     pub steps: Vec<Step>,
@@ -116,7 +116,7 @@ impl ThreadLog {
 /// Whether a log has just passed `dirty_limit`.
 #[must_use]
 #[derive(PartialEq)]
-pub(super) enum LogGrowth {
+pub(crate) enum LogGrowth {
     Ordinary,
     Filled,
 }
@@ -133,7 +133,7 @@ impl OperationLog {
         self.get_position() > settings.dirty_limit.as_u64()
     }
 
-    pub(super) fn get_position(&self) -> u64 {
+    pub(crate) fn get_position(&self) -> u64 {
         self.size_bytes.load(Relaxed)
     }
 
@@ -145,7 +145,7 @@ impl OperationLog {
     }
 
     /// Call it while the operation holds its item shards.
-    pub(super) fn add_change(
+    pub(crate) fn add_change(
         &self,
         uid: Option<u32>,
         role: Role,
@@ -162,7 +162,7 @@ impl OperationLog {
     }
 
     /// Logs reads that were answered at `position` and at the monotonic `time`.
-    pub(super) fn add_answers(
+    pub(crate) fn add_answers(
         &self,
         mut steps: impl Iterator<Item = Step>,
         position: u64,
@@ -201,7 +201,7 @@ impl OperationLog {
         self.add_bytes(std::mem::take(&mut thread.uncounted_bytes), settings).1
     }
 
-    pub(super) fn add_tentative_answer(
+    pub(crate) fn add_tentative_answer(
         &self,
         caller_id: u32,
         answer: TentativeAnswer,
@@ -216,12 +216,12 @@ impl OperationLog {
     }
 
     /// See [`TentativeAnswers::withdraw_answer`].
-    pub(super) fn withdraw_answer(&self, caller_id: u32, inode: InodeNumber) -> bool {
+    pub(crate) fn withdraw_answer(&self, caller_id: u32, inode: InodeNumber) -> bool {
         self.tentative_answers.get().is_some_and(|answers| answers.withdraw_answer(caller_id, inode))
     }
 
     /// Empties the log. The records are in an order in which the operations could have run one at a time.
-    pub(super) fn take_records(&self) -> Vec<Record> {
+    pub(crate) fn take_records(&self) -> Vec<Record> {
         let mut records = Vec::new();
         for thread in &self.threads {
             let ThreadLog { full_segments, segment, .. } = std::mem::take(&mut *thread.lock());

@@ -1,107 +1,31 @@
-//! The client's public handle, and what its tasks share.
+//! The client's public handle. `driver` creates it.
+
+mod advisory;
+mod inode_uses;
+pub(crate) mod listings;
+pub(crate) mod move_locks;
+mod pages;
 
 use std::mem::replace;
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
-use logmerge_btree::NodeReader;
 use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
-use logmerge_rpc::messages::{ClientLockMessage, ClientMessage, MAX_REPORTED_REFUSALS, Refusal};
-use logmerge_rpc::{ServerClient, Transport};
-use logmerge_runtime::Settings;
-use logmerge_store::BlockClient;
-use tokio::sync::mpsc;
+use logmerge_rpc::Transport;
+use logmerge_rpc::messages::{ClientLockMessage, ClientMessage, LockMode, MAX_REPORTED_REFUSALS, Refusal};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::data::DataCache;
-use crate::driver::run_writer_probes;
-use crate::inode_uses::run_inode_events;
-use crate::listener::{run_invalidations, run_lock_confirmations, run_orphan_sweeps};
-use crate::metrics::ClientMetrics;
+use crate::keys::get_required_range;
 use crate::operations::loader::ReadRetries;
 use crate::operations::runner::Runner;
-use crate::session::{find_first_leader, run_session};
-use crate::shards::ShardRequest;
-use crate::state::{Lifecycle, Signals, State, StateLock};
+use crate::shared::Shared;
+use crate::state::Lifecycle;
 use crate::{ClientError, ClientListener, Operation};
 
 /// Writes no longer count as progress after this many retries of commits, since every attempt may fail.
 const MAX_COMMIT_REWRITES: u32 = 8;
-
-/// What an operation that writes does while the merge backlog is at its hard limit.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum BacklogPolicy {
-    /// Wait for the merge.
-    Block,
-    /// Return [`ClientError::BacklogFull`].
-    #[default]
-    Fail,
-}
-
-#[derive(Clone, Debug, Default)]
-pub struct ClientOptions {
-    /// Identifies the node to the operator.
-    pub name: String,
-    pub backlog_policy: BacklogPolicy,
-}
-
-pub(crate) struct Shared {
-    pub transport: Transport,
-    pub options: ClientOptions,
-    pub metrics: ClientMetrics,
-    pub signals: Arc<Signals>,
-    pub blocks: BlockClient,
-    pub nodes: NodeReader,
-    /// Reads only what `nodes` has cached.
-    pub cached_nodes: NodeReader,
-    /// Used only by commits.
-    pub active_tree_nodes: NodeReader,
-    pub data: Arc<DataCache>,
-    pub state: StateLock,
-}
-
-impl Drop for Shared {
-    /// Fails the transaction handles that outlive the client.
-    fn drop(&mut self) {
-        self.state.lock().items.mark_transactions_lost();
-    }
-}
-
-impl Shared {
-    pub fn settings(&self) -> &Settings {
-        &self.transport.environment().settings
-    }
-
-    /// Calls `condition` after each [`Signals::state_changed`] until it returns a value.
-    pub async fn wait_until<T>(
-        &self,
-        mut condition: impl FnMut(&mut State) -> Option<T>,
-    ) -> Result<T, ClientError> {
-        loop {
-            let changed = {
-                let mut state = self.state.lock();
-                if let Some(value) = condition(&mut state) {
-                    return Ok(value);
-                }
-                if state.process.lifecycle() == Lifecycle::Closed {
-                    return Err(ClientError::Closed);
-                }
-                self.signals.state_changed.notified()
-            };
-            changed.await;
-        }
-    }
-
-    /// Exponential backoff with jitter, from about a thousandth of `Settings::get_retry_base` to about a sixteenth.
-    pub async fn sleep_before_retry(&self, failure_count: u32) {
-        let delay = self.settings().get_retry_base() / (1024 >> failure_count.min(6));
-        let jitter_percent = 50 + self.transport.environment().random.generate_u64() % 75;
-        tokio::time::sleep(delay * jitter_percent as u32 / 100).await;
-    }
-}
 
 /// Cheap to clone. Dropping the last clone stops the background tasks without a commit, as a crash would.
 #[derive(Clone)]
@@ -111,51 +35,13 @@ pub struct Client {
 }
 
 impl Client {
-    /// Waits until a leader has registered the client.
-    // Boxed, so that it is compiled in this crate and not again in each caller's.
-    pub fn connect(
-        transport: Transport,
-        options: ClientOptions,
-    ) -> BoxFuture<'static, Result<Self, ClientError>> {
-        Box::pin(async move {
-            let environment = transport.environment().clone();
-            let metrics = ClientMetrics::register(&environment.metrics);
-            let (invalidation_sender, invalidations) = mpsc::unbounded_channel();
-            let signals = Arc::new(Signals::new(invalidation_sender));
-            let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
-            // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
-            let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
-            let mut tasks = JoinSet::new();
-            let data = DataCache::start(blocks.clone(), cache_bytes / 8 * 5, &mut tasks);
-            // An encoded leaf is about a tenth of a decoded one, so `data` is a second level.
-            let nodes = NodeReader::with_cache(data.clone(), cache_bytes / 4);
-            let shared = Arc::new(Shared {
-                cached_nodes: nodes.to_cache_only(),
-                nodes,
-                active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),
-                data,
-                state: StateLock::new(State::new(environment, metrics.clone(), signals.clone())),
-                transport,
-                options,
-                metrics,
-                signals,
-                blocks,
-            });
-
-            let connection = find_first_leader(&shared).await.map_err(ClientError::Refused)?;
-            tasks.spawn(run_session(shared.clone(), connection));
-            tasks.spawn(run_invalidations(shared.clone(), invalidations));
-            tasks.spawn(run_writer_probes(shared.clone()));
-            tasks.spawn(run_orphan_sweeps(shared.clone()));
-            tasks.spawn(run_lock_confirmations(shared.clone()));
-            tasks.spawn(run_inode_events(shared.clone()));
-            shared.wait_until(|state| state.client_id).await?;
-            Ok(Self { shared, _tasks: Arc::new(tasks) })
-        })
+    pub(crate) fn new(shared: Arc<Shared>, tasks: JoinSet<()>) -> Self {
+        Self { shared, _tasks: Arc::new(tasks) }
     }
 
     pub fn set_listener(&self, listener: Weak<dyn ClientListener>) {
-        self.shared.state.lock().process.listener = Some(listener);
+        *self.shared.listener.write() = Some(listener);
+        self.shared.state.lock().process.has_listener = true;
     }
 
     pub fn transport(&self) -> &Transport {
@@ -172,7 +58,7 @@ impl Client {
 
     /// Returns `None` while the client rejoins after a fence.
     pub fn get_client_id(&self) -> Option<logmerge_format::ClientId> {
-        self.shared.state.read().client_id
+        self.shared.state.read().session.client_id()
     }
 
     /// The latest file time that this client has issued or seen.
@@ -282,7 +168,7 @@ impl Client {
             .open_inodes
             .close_inode(inode, |copy| state.log_end_of_caching(inode, copy.fingerprint))
         {
-            state.send_to_shard(&Key::for_inode(inode), ClientLockMessage::CloseInodes(vec![inode]));
+            state.shards.send_to_shard(&Key::for_inode(inode), ClientLockMessage::CloseInodes(vec![inode]));
         }
     }
 
@@ -296,6 +182,27 @@ impl Client {
     /// so only [`Operation::is_open_elsewhere`] can prove that the inode is closed.
     pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
         self.shared.check_open_elsewhere(inode).await
+    }
+
+    /// Reads `key` under its lock if this client holds that, and otherwise its committed value. So it revokes no lock, and can
+    /// miss other clients' uncommitted changes. Not for directory times or chunks.
+    pub async fn read_without_revoking(&self, key: &Key) -> Result<Option<Bytes>, ClientError> {
+        let (shared, range) = (&self.shared, get_required_range(key));
+        if shared.state.lock().locks.held().is_held(&range, LockMode::Shared) {
+            let read = |operation: &mut Operation<'_>| {
+                operation.declare_internal();
+                Ok(operation.get(key, LockMode::Shared)?)
+            };
+            return self.run(read).await;
+        }
+        let mut retries = ReadRetries::default();
+        loop {
+            let view = shared.fetch_view(&range).await?;
+            match shared.read_value(&shared.nodes, &view, key).await {
+                Err(ClientError::Read(error)) => retries.wait_for_retry(shared, error).await?,
+                result => return result,
+            }
+        }
     }
 
     /// The first `limit` committed items of a lock range, read from one snapshot without a lock.
@@ -317,11 +224,14 @@ impl Client {
             }
         }
     }
-}
 
-impl Shared {
-    pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
-        let create_message = |request_id| ClientLockMessage::CheckOpenElsewhere { request_id, inode };
-        self.call_shard(&Key::for_inode(inode), ShardRequest::OpenElsewhere, create_message).await
+    /// See [`Operation::declare_possible_permission_check`].
+    pub fn confirm_permission_check(&self, caller_id: u32, inode: InodeNumber) {
+        let state = self.shared.state.read();
+        state
+            .items
+            .iter_transactions()
+            .rev()
+            .any(|transaction| transaction.log.withdraw_answer(caller_id, inode));
     }
 }

@@ -60,7 +60,7 @@ enum Scan {
 impl Operation<'_> {
     /// Logs a batch from a snapshot of `range` as an answer. Returns `false` if `client_id`, which took it, has been fenced.
     fn log_batch(&mut self, range: &KeyRange, batch: &EntryBatch, client_id: Option<ClientId>) -> bool {
-        let is_current = self.state.client_id == client_id;
+        let is_current = self.state.session.client_id() == client_id;
         if is_current && self.state.needs_answer_log() {
             let range =
                 KeyRange::new(range.start.clone(), batch.next_key.as_ref().unwrap_or(&range.end).clone());
@@ -87,7 +87,7 @@ impl Operation<'_> {
         limit: usize,
         listing: &ListingState,
     ) -> Result<Scan, Blocked> {
-        if listing.client_id == self.state.client_id
+        if listing.client_id == self.state.session.client_id()
             && listing.locked_names.as_ref().is_some_and(|names| names.contains_range(range))
             && (!self.state.locks.held().is_held(range, LockMode::Shared)
                 || self.state.get_lock_view().find_blocking_revocation(range, LockMode::Shared).is_some())
@@ -112,7 +112,7 @@ impl Operation<'_> {
             if slot.created_tick > self.state.commits.last_commit_tick() {
                 return Ok(self.take_snapshot(range, Some(slot), Some(view)));
             }
-            self.get_exclusive_state()?.items.views.remove_range(range);
+            self.get_exclusive_state()?.items.views_mut().remove_range(range);
         }
         Err(self.request_load(|state| Load::View(state.get_view_slot(range))))
     }
@@ -139,7 +139,7 @@ impl Client {
                     let entry_count = if let Scan::Items(items) = scan { items.len() } else { limit };
                     operation.state.predictor.record_listing(parse_item_key(&range.start).inode, entry_count);
                 }
-                Ok::<_, E>((scan?, operation.state.client_id))
+                Ok::<_, E>((scan?, operation.state.session.client_id()))
             });
             let (scan, client_id) = scan.await?;
             let locked_names = listing
@@ -180,7 +180,7 @@ impl Client {
             // A merge may have freed the view's blocks.
             listing.view = None;
             if let Some(slot) = snapshot.slot {
-                self.shared.state.lock().items.views.remove_older_slots(range, slot.created_tick + 1);
+                self.shared.state.lock().items.views_mut().remove_older_slots(range, slot.created_tick + 1);
             }
         }
     }

@@ -8,8 +8,8 @@ use std::sync::Arc;
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::{InodeChange, MoveLockState};
 
-use super::move_locks::MoveLock;
-use crate::client::Shared;
+use crate::client::move_locks::MoveLock;
+use crate::shared::Shared;
 
 #[derive(Default)]
 pub(crate) struct RepeatedChanges {
@@ -21,7 +21,7 @@ pub(crate) struct RepeatedChanges {
 impl RepeatedChanges {
     pub async fn announce_changes(self, shared: Arc<Shared>) {
         for inode in self.inodes_with_new_owner {
-            let answer = shared.state.lock().announce_change(inode, InodeChange::Owner);
+            let answer = shared.state.lock().get_use_protocol().announce_change(inode, InodeChange::Owner);
             shared.wait_for_announcement(answer).await;
         }
         for (directory, entry_key) in self.moved_directories {

@@ -15,7 +15,7 @@ use super::steps::Step;
 
 const SHARD_COUNT: usize = 8;
 
-pub(super) struct TentativeAnswer {
+pub(crate) struct TentativeAnswer {
     pub inode: InodeNumber,
     /// `None` if the reply had nothing beyond the permissions.
     pub step: Option<Step>,
@@ -26,7 +26,7 @@ pub(super) struct TentativeAnswer {
 
 /// The last one of each caller.
 #[derive(Default)]
-pub(super) struct TentativeAnswers([CachePadded<Mutex<HashMap<u32, TentativeAnswer>>>; SHARD_COUNT]);
+pub(crate) struct TentativeAnswers([CachePadded<Mutex<HashMap<u32, TentativeAnswer>>>; SHARD_COUNT]);
 
 impl TentativeAnswers {
     fn lock_shard(&self, caller_id: u32) -> MutexGuard<'_, HashMap<u32, TentativeAnswer>> {

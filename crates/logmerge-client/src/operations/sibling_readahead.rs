@@ -6,8 +6,8 @@
 use logmerge_format::{CHUNK_BYTES, Chunk, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
-use super::cache::DataCache;
 use crate::Operation;
+use crate::data::DataCache;
 use crate::items::Changes;
 use crate::keys::parse_item_key;
 use crate::operations::loader::Load;

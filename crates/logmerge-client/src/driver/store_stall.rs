@@ -2,10 +2,10 @@
 
 use std::convert::Infallible;
 
-use logmerge_rpc::messages::{ClientMessage, StoreStall};
+use logmerge_rpc::messages::StoreStall;
 use tokio::time::sleep;
 
-use crate::client::Shared;
+use crate::shared::Shared;
 
 pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
     let period = shared.settings().lease / 10;
@@ -15,7 +15,7 @@ pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
         sleep(period).await;
         let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
         let mut state = shared.state.lock();
-        let is_commit_stalled = !state.items.frozen.is_empty() && progress_count == previous_count;
+        let is_commit_stalled = !state.items.frozen().is_empty() && progress_count == previous_count;
         let is_stalled = is_commit_stalled || state.has_recent_load_failure();
         // A load from silent stores is slow before it fails.
         let has_slow_load = state.revocation_delays.has_slow_load_within(period, state.get_monotonic_time());
@@ -23,9 +23,6 @@ pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
         let stall = (is_stalled.then(|| shared.blocks.find_unreachable_stores()))
             .filter(|unreachable_ids| !unreachable_ids.is_empty())
             .map(|unreachable_ids| StoreStall { unreachable_ids, duration: period * stalled_period_count });
-        if stall != state.store_stall {
-            state.send(ClientMessage::SetStoreStall(stall.clone()));
-            state.store_stall = stall;
-        }
+        state.session.report_store_stall(stall);
     }
 }

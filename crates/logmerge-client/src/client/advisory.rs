@@ -1,0 +1,189 @@
+//! The calls for `flock` and `fcntl` locks.
+
+use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, RequestId};
+use tokio::sync::oneshot;
+
+use super::Client;
+use crate::error::ClientError;
+use crate::session::PendingRequest;
+use crate::shared::Shared;
+use crate::state::State;
+
+/// Ends its [`LockAttempt`] when dropped, and cancels the request unless the caller has taken the answer.
+struct AttemptGuard<'a> {
+    shared: &'a Shared,
+    request_id: RequestId,
+    reply: oneshot::Receiver<Option<AdvisoryLock>>,
+    /// A grant turns a write lock of the owner into a read lock.
+    is_downgrade: bool,
+    is_answered: bool,
+}
+
+impl AttemptGuard<'_> {
+    /// Returns the conflicting lock, if any. Fails if the stream has ended.
+    async fn wait_for_reply(mut self) -> Result<Option<AdvisoryLock>, oneshot::error::RecvError> {
+        (&mut self.reply).await.inspect(|_| self.is_answered = true)
+    }
+}
+
+impl Drop for AttemptGuard<'_> {
+    fn drop(&mut self) {
+        let mut state = self.shared.state.lock();
+        let attempt = state.advisory.remove_attempt(self.request_id);
+        if attempt.is_awaited() {
+            state.signals.state_changed.notify_waiters();
+        }
+        if !self.is_answered {
+            state.cancel_lock_attempt(attempt);
+        }
+    }
+}
+
+impl Client {
+    /// Returns a lock that conflicts with `lock`.
+    pub async fn test_advisory_lock(&self, lock: AdvisoryLock) -> Result<Option<AdvisoryLock>, ClientError> {
+        self.apply_advisory_action(AdvisoryAction::Test, lock).await
+    }
+
+    /// Returns the first lock that the owner of `lock` holds in its range.
+    pub async fn find_own_advisory_lock(
+        &self,
+        lock: AdvisoryLock,
+    ) -> Result<Option<AdvisoryLock>, ClientError> {
+        // The leader's answer shows that no fence has ended the lock.
+        self.test_advisory_lock(lock).await?;
+        Ok(self.shared.state.lock().advisory.held().iter_owner_locks(lock).next())
+    }
+
+    /// Returns a conflicting lock, or `None` on success. Dropping the future acquires nothing, but may complete a downgrade.
+    pub async fn try_acquire_advisory_lock(
+        &self,
+        lock: AdvisoryLock,
+    ) -> Result<Option<AdvisoryLock>, ClientError> {
+        self.prepare_conversion(lock).await?;
+        loop {
+            let attempt = self.start_lock_attempt(lock, true).await?;
+            if let Some(conflict) = self.finish_lock_attempt(attempt, lock).await? {
+                return Ok(conflict);
+            }
+        }
+    }
+
+    /// Waits until the lock is acquired (`true`) or `interrupt` completes (`false`). The future may be dropped like that of
+    /// [`Self::try_acquire_advisory_lock`].
+    pub async fn acquire_advisory_lock(
+        &self,
+        lock: AdvisoryLock,
+        interrupt: impl Future<Output = ()>,
+    ) -> Result<bool, ClientError> {
+        self.prepare_conversion(lock).await?;
+        let mut interrupt = std::pin::pin!(interrupt);
+        loop {
+            let changed = self.shared.signals.advisory_locks_changed.notified();
+            let attempt = tokio::select! {
+                biased;
+                attempt = self.start_lock_attempt(lock, false) => attempt?,
+                () = &mut interrupt => return Ok(false),
+            };
+            // A request in flight is not interrupted, so a call that meets no conflict never fails with `EINTR`.
+            if self.finish_lock_attempt(attempt, lock).await? == Some(None) {
+                return Ok(true);
+            }
+            tokio::select! {
+                biased;
+                () = &mut interrupt => return Ok(false),
+                () = changed => {}
+                // The leader fences a silent holder only if a request has met it since its last renewal.
+                () = tokio::time::sleep(self.shared.settings().lease / 2) => {}
+            }
+        }
+    }
+
+    /// Nothing is sent if the future is dropped.
+    async fn start_lock_attempt(
+        &self,
+        lock: AdvisoryLock,
+        confirms_conflict: bool,
+    ) -> Result<AttemptGuard<'_>, ClientError> {
+        self.shared.state.lock().advisory.check_lock_limit(AdvisoryAction::Lock, lock)?;
+        let try_send = |state: &mut State| {
+            if !state.advisory.admit_attempt(&lock) {
+                return None;
+            }
+            let (action, (sender, reply)) = (AdvisoryAction::Lock, oneshot::channel());
+            let request_id = state
+                .send_request(PendingRequest::Advisory(action, lock, sender), |request_id| {
+                    ClientAdvisoryMessage::Advisory { request_id, action, lock, confirms_conflict }
+                })?;
+            state.advisory.add_attempt(request_id, lock);
+            let is_downgrade = !lock.is_exclusive
+                && state.advisory.held().iter_owner_locks(lock).any(|held| held.is_exclusive);
+            Some((request_id, reply, is_downgrade))
+        };
+        let (request_id, reply, is_downgrade) = self.shared.wait_until(try_send).await?;
+        Ok(AttemptGuard { shared: &self.shared, request_id, reply, is_downgrade, is_answered: false })
+    }
+
+    /// Returns the conflicting lock, if any, or `None` if the answer was lost and the request had no effect.
+    async fn finish_lock_attempt(
+        &self,
+        attempt: AttemptGuard<'_>,
+        lock: AdvisoryLock,
+    ) -> Result<Option<Option<AdvisoryLock>>, ClientError> {
+        let is_downgrade = attempt.is_downgrade;
+        let reply = attempt.wait_for_reply().await;
+        if reply.is_ok() || !is_downgrade {
+            return Ok(reply.ok());
+        }
+        // Another client may have a read lock by now, so the caller must not get a result that implies its write lock.
+        loop {
+            if let Ok(conflict) = self.start_lock_attempt(lock, true).await?.wait_for_reply().await {
+                return conflict.map_or(Ok(Some(None)), |_| Err(ClientError::IncompleteDowngrade));
+            }
+        }
+    }
+
+    /// As on Linux, an upgrade of a `flock` first drops the shared lock, so that two upgrades cannot deadlock.
+    async fn prepare_conversion(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
+        let has_other_type = |held: AdvisoryLock| held.is_exclusive != lock.is_exclusive;
+        let is_conversion =
+            self.shared.state.lock().advisory.held().iter_owner_locks(lock).any(has_other_type);
+        if is_conversion && !lock.is_exclusive {
+            self.commit_before_release().await;
+        } else if is_conversion && lock.is_flock {
+            self.release_advisory_lock(lock).await?;
+        }
+        Ok(())
+    }
+
+    /// A replay could otherwise repeat a change that was made under the lock while the next holder relies on it.
+    async fn commit_before_release(&self) {
+        // `fsync` and the refusal of the uid report a loss.
+        self.commit().await.ok();
+    }
+
+    /// Sends nothing if the owner holds no lock in the range. Waits for no other request, since confirmations wait for releases.
+    pub async fn release_advisory_lock(&self, lock: AdvisoryLock) -> Result<(), ClientError> {
+        let is_held = self.shared.state.lock().advisory.held().iter_owner_locks(lock).next().is_some();
+        if is_held {
+            self.shared.state.lock().advisory.check_lock_limit(AdvisoryAction::Unlock, lock)?;
+            self.commit_before_release().await;
+            self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
+        }
+        Ok(())
+    }
+
+    async fn apply_advisory_action(
+        &self,
+        action: AdvisoryAction,
+        lock: AdvisoryLock,
+    ) -> Result<Option<AdvisoryLock>, ClientError> {
+        let create_message = |request_id| ClientAdvisoryMessage::Advisory {
+            request_id,
+            action,
+            lock,
+            confirms_conflict: true,
+        };
+        self.shared.call_leader(|reply| PendingRequest::Advisory(action, lock, reply), create_message).await
+    }
+}

@@ -1,0 +1,64 @@
+//! The tasks that call the listener.
+
+use std::sync::Arc;
+
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::mpsc;
+
+use crate::inode_uses::{EventCompletion, QueuedEvent};
+use crate::shared::Shared;
+use crate::state::Invalidation;
+
+impl Shared {
+    async fn run_invalidation(&self, Invalidation { inodes, retained }: Invalidation) {
+        if let Some(listener) = self.get_listener() {
+            listener.invalidate_inodes(inodes.clone(), retained).await;
+        }
+        self.state.lock().finish_invalidation(&inodes);
+    }
+
+    async fn handle_inode_event(&self, (event, answered_id): QueuedEvent) {
+        let completion = EventCompletion::for_event(&event, answered_id);
+        if let Some(listener) = self.get_listener() {
+            listener.handle_inode_event(event).await;
+        }
+        if let Some(completion) = completion {
+            self.state.lock().get_use_protocol().finish_event(completion);
+        }
+    }
+}
+
+pub(crate) async fn run_invalidations(shared: Arc<Shared>, mut queue: mpsc::UnboundedReceiver<Invalidation>) {
+    stream::poll_fn(|context| queue.poll_recv(context))
+        .for_each_concurrent(None, |invalidation| shared.run_invalidation(invalidation))
+        .await;
+}
+
+pub(crate) async fn run_orphan_sweeps(shared: Arc<Shared>) {
+    loop {
+        shared.signals.sweep_requested.notified().await;
+        if let Some(listener) = shared.get_listener() {
+            crate::run_in_background(listener.sweep_orphans()).await;
+        }
+        // A request that arrived meanwhile may precede a fence, after which the leader pauses the sweeps.
+        shared.signals.sweep_requested.notified().now_or_never();
+    }
+}
+
+pub(crate) async fn run_lock_confirmations(shared: Arc<Shared>) {
+    loop {
+        shared.signals.confirmation_requested.notified().await;
+        let inodes = shared.state.lock().session.start_confirmations();
+        if let Some(listener) = shared.get_listener() {
+            listener.finish_closes(inodes).await;
+        }
+        shared.state.lock().session.finish_confirmations();
+    }
+}
+
+pub(crate) async fn run_inode_events(shared: Arc<Shared>) {
+    let mut receiver = shared.state.lock().inode_uses.take_event_receiver();
+    stream::poll_fn(|context| receiver.poll_recv(context))
+        .for_each_concurrent(None, |event| shared.handle_inode_event(event))
+        .await;
+}
