@@ -94,7 +94,7 @@ impl Client {
                 () = &mut interrupt => return Ok(false),
                 () = changed => {}
                 // The leader fences a silent holder only if a request has met it since its last renewal.
-                () = tokio::time::sleep(self.shared.settings().lease / 2) => {}
+                () = tokio::time::sleep(self.shared.settings().compute_lock_timeouts().file_lock_retry_period) => {}
             }
         }
     }

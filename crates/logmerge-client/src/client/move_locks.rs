@@ -13,13 +13,6 @@ use crate::inode_uses::LocalPhase;
 use crate::operations::Operation;
 use crate::shared::Shared;
 
-/// A retry lock that waits for a user gives up its position after `lease / REQUEUE_DIVISOR`, once, if it delays others.
-const REQUEUE_DIVISOR: u32 = 50;
-/// Two retry locks that need each other's acceptance wait for `lease / EXCLUSION_DIVISOR`.
-const EXCLUSION_DIVISOR: u32 = 400;
-/// A retry lock stops waiting when no earlier move has ended for `lease / STALLED_MOVE_DIVISOR`.
-const STALLED_MOVE_DIVISOR: u32 = 4;
-
 /// A position in the order of moves. Dropping it releases the directories that it has locked.
 pub struct MoveLock {
     shared: Arc<Shared>,
@@ -46,9 +39,9 @@ impl Client {
 
     /// Returns a retry lock that also permits the moves of `directories`.
     pub async fn lock_moves_for_retry(&self, directories: &[InodeNumber]) -> Result<MoveLock, ClientError> {
-        let lease = self.shared.settings().lease;
+        let timeouts = self.shared.settings().compute_lock_timeouts();
         let mut lock = MoveLock::new(&self.shared, LocalPhase::AwaitingRetry);
-        while timeout(lease / REQUEUE_DIVISOR, lock.request_directories(directories))
+        while timeout(timeouts.move_requeue_timeout, lock.request_directories(directories))
             .await
             .ok()
             .transpose()?
@@ -70,7 +63,7 @@ impl Client {
                 Some(state.get_use_protocol().try_start_retry(lock.time))
                     .filter(|count| *count != earlier_count)
             });
-            let Ok(result) = timeout(lease / STALLED_MOVE_DIVISOR, progress).await else {
+            let Ok(result) = timeout(timeouts.stalled_move_timeout, progress).await else {
                 tracing::warn!(earlier_count, "earlier moves of directories are stalled; a retry continues");
                 lock.set_phase(LocalPhase::Retrying);
                 break;
@@ -103,7 +96,7 @@ impl MoveLock {
         Self {
             shared: shared.clone(),
             time: state.inode_uses.add_move_lock(clock_time, phase),
-            exclusion_timeout: shared.settings().lease / EXCLUSION_DIVISOR,
+            exclusion_timeout: shared.settings().compute_lock_timeouts().move_exclusion_timeout,
         }
     }
 
@@ -113,7 +106,7 @@ impl MoveLock {
 
     /// For a retry that would fail if another client moved a directory first.
     pub fn extend_exclusion(&mut self) {
-        self.exclusion_timeout = self.shared.settings().lease / STALLED_MOVE_DIVISOR / 2;
+        self.exclusion_timeout = self.shared.settings().compute_lock_timeouts().stalled_move_timeout / 2;
     }
 
     /// Replaces this lock's directories, and waits until their users have accepted. If that takes long, a retry lock starts

@@ -54,7 +54,12 @@ async fn connect_to_host(
     let (mut attempts, mut failure_count) = (FuturesUnordered::new(), 0);
     loop {
         attempts.push(shared.transport.connect(address, Service::Shards));
-        match tokio::time::timeout(shared.settings().lease / 10, attempts.select_next_some()).await {
+        match tokio::time::timeout(
+            shared.settings().compute_lock_timeouts().connect_timeout,
+            attempts.select_next_some(),
+        )
+        .await
+        {
             Ok(Ok(connection)) => return connection,
             Ok(Err(error)) => {
                 tracing::debug!(address, %error, "connect to shard host failed");

@@ -73,12 +73,14 @@ async fn fetch_unwritable_count(shared: &Shared) -> Option<u64> {
     }
 }
 
-/// Returns the stores that answer a small request, as soon as they are a majority of each group, or after a quarter of a lease.
+/// Returns the stores that answer a small request, as soon as they are a majority of each group, or after `store_probe_timeout`.
 async fn find_answering_stores(shared: &Shared, map: &ClusterMap) -> BTreeSet<StoreId> {
     let probe_store =
         |id: StoreId| async move { shared.blocks.list_blocks(id, &[SegmentId(0)]).await.ok().map(|_| id) };
     let probes = stream::FuturesUnordered::from_iter(map.store_addresses.keys().copied().map(probe_store));
-    let mut answers = std::pin::pin!(probes.take_until(tokio::time::sleep(shared.settings().lease / 4)));
+    let mut answers = std::pin::pin!(
+        probes.take_until(tokio::time::sleep(shared.settings().compute_lock_timeouts().store_probe_timeout))
+    );
     let mut answered_ids = BTreeSet::new();
     while count_unwritable_groups(map, &answered_ids) > 0
         && let Some(answer) = answers.next().await

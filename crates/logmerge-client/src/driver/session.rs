@@ -24,7 +24,6 @@ use super::store_stall::report_store_stalls;
 use crate::shared::Shared;
 use crate::state::Lifecycle;
 
-const RELAY_CHECKS_PER_LEASE: u32 = 64;
 /// Checks without a message after which the client looks for another route. That is over two heartbeat gaps.
 const SILENT_RELAY_CHECKS: u32 = 4;
 
@@ -56,7 +55,7 @@ async fn connect_session(
 ) -> Result<Option<LeaderConnection>, RpcError> {
     let address = &shared.transport.server_addresses()[server_index];
     let (sender, mut receiver) = shared.transport.connect(address, service).await?;
-    let answer = timeout(shared.settings().lease / 2, receiver.receive()).await;
+    let answer = timeout(shared.settings().compute_lock_timeouts().ready_timeout, receiver.receive()).await;
     let requested_relays = match answer {
         Ok(Ok(ServerMessage::Ready)) => Vec::new(),
         Ok(Ok(ServerMessage::ReadyForRelay { relay_indexes })) => relay_indexes,
@@ -99,7 +98,7 @@ async fn connect_through_relay(
         let relay_index = relays.get(attempt_index as usize).copied();
         Box::pin(async move {
             let relay_index = relay_index.ok_or(())? as usize;
-            sleep(shared.settings().lease / 100 * attempt_index).await;
+            sleep(shared.settings().compute_lock_timeouts().second_relay_delay * attempt_index).await;
             connect_session(shared, relay_index, Service::RelayedSession).await.ok().flatten().ok_or(())
         })
     });
@@ -107,10 +106,10 @@ async fn connect_through_relay(
     Some(LeaderConnection { server_index: leader_index, ..relayed })
 }
 
-/// The clients spread their moves over a quarter of a lease.
+/// The clients spread their moves over `relay_move_window`.
 async fn find_relay(shared: &Shared, leader_index: usize, relays: Vec<u32>) -> LeaderConnection {
     loop {
-        sleep(choose_delay(shared, shared.settings().lease / 4)).await;
+        sleep(choose_delay(shared, shared.settings().compute_lock_timeouts().relay_move_window)).await;
         if let Some(relayed) = connect_through_relay(shared, leader_index, relays.clone()).await {
             return relayed;
         }
@@ -124,7 +123,7 @@ async fn choose_route(shared: &Shared, direct: LeaderConnection) -> LeaderConnec
     }
 
     timeout(
-        shared.settings().lease / 10,
+        shared.settings().compute_lock_timeouts().connect_timeout,
         connect_through_relay(shared, direct.server_index, direct.requested_relays.clone()),
     )
     .await
@@ -161,7 +160,7 @@ async fn find_leader(shared: &Shared, get_delay: impl Fn(usize) -> Option<Durati
                     Ok(connection) => return connection,
                     Err(error) => tracing::warn!(server_index, %error, "server refused the connection"),
                 }
-                delay = Some(shared.settings().lease / 2);
+                delay = Some(shared.settings().compute_lock_timeouts().server_probe_delay);
             }
         })
     });
@@ -212,7 +211,8 @@ async fn run_registration(
             StreamEnd::Fenced(record) => return record,
             StreamEnd::Replaced(connection) => connection,
             StreamEnd::Disconnected => {
-                let was_stable = start_time.elapsed() > shared.settings().lease / 10;
+                let was_stable =
+                    start_time.elapsed() > shared.settings().compute_lock_timeouts().stable_stream_duration;
                 failure_count = if was_stable { 0 } else { failure_count + 1 };
                 shared.sleep_before_retry(failure_count).await;
                 find_leader(shared, |_| None).await
@@ -245,21 +245,21 @@ async fn run_stream(
     let open_time = clock.get_monotonic_time();
     shared.state.lock().open_stream(sender, shared.options.name.clone());
 
-    let lease = shared.settings().lease;
-    let mut renewal_timer = std::pin::pin!(sleep(lease / 10));
+    let (lease, timeouts) = (shared.settings().lease, shared.settings().compute_lock_timeouts());
+    let mut renewal_timer = std::pin::pin!(sleep(timeouts.renewal_period));
     let mut is_open = false;
     // `Open` counts as a renewal.
     let mut unanswered_renewal_count = 1;
     let mut search: Option<BoxFuture<'_, LeaderConnection>> = None;
     let mut relay_search: Option<BoxFuture<'_, LeaderConnection>> = None;
-    let mut relay_timer = std::pin::pin!(sleep(lease / RELAY_CHECKS_PER_LEASE));
+    let mut relay_timer = std::pin::pin!(sleep(timeouts.relay_check_period));
     let mut silent_check_count = 0;
     let mut progress_count = shared.blocks.get_write_progress_count();
     loop {
         tokio::select! {
             biased;
             () = &mut renewal_timer => {
-                renewal_timer.as_mut().reset(Instant::now() + lease / 10);
+                renewal_timer.as_mut().reset(Instant::now() + timeouts.renewal_period);
                 if is_open && unanswered_renewal_count == 1 {
                     let peer_index = relay_index.map_or(server_index, |index| index as usize);
                     shared.transport.request_route_check(&shared.transport.server_addresses()[peer_index]);
@@ -267,7 +267,7 @@ async fn run_stream(
                 if unanswered_renewal_count == 2 {
                     // The connection alone may be broken, so this server is probed too, before the lease expires.
                     // A leader that is processing every client's report gets longer.
-                    let delay = if is_open { lease * 3 / 10 } else { lease / 2 };
+                    let delay = if is_open { timeouts.silent_leader_probe_delay } else { timeouts.server_probe_delay };
                     search = Some(find_leader(shared, move |index| (index == server_index).then_some(delay)).boxed());
                 }
                 unanswered_renewal_count += 1;
@@ -309,7 +309,8 @@ async fn run_stream(
                         state.shards.observe_raft_index(raft_index);
                         state.renew_lease(open_time, leader_time);
                         // Renewals carry idle releases, which clients that connected together would send in bursts.
-                        let delay = if is_relayed { choose_delay(shared, lease / 10) } else { lease / 10 };
+                        let period = timeouts.renewal_period;
+                        let delay = if is_relayed { choose_delay(shared, period) } else { period };
                         renewal_timer.as_mut().reset(Instant::now() + delay);
                     }
                     Ok(ServerMessage::LeaseRenewed { sent_at, leader_time }) => {
@@ -342,7 +343,7 @@ async fn run_stream(
                 }
             }
             () = &mut relay_timer, if is_relayed => {
-                relay_timer.as_mut().reset(Instant::now() + lease / RELAY_CHECKS_PER_LEASE);
+                relay_timer.as_mut().reset(Instant::now() + timeouts.relay_check_period);
                 silent_check_count += 1;
                 if silent_check_count == SILENT_RELAY_CHECKS {
                     relay_search = Some(find_leader(shared, |_| None).boxed());
@@ -350,7 +351,7 @@ async fn run_stream(
             }
             Ok(()) = leader_hints.changed() => {
                 if leader_hints.borrow().is_some_and(|index| index as usize != server_index) {
-                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(lease / 2)).boxed());
+                    search = Some(find_leader(shared, move |index| (index == server_index).then_some(timeouts.server_probe_delay)).boxed());
                 }
             }
             Some(connection) = OptionFuture::from(search.as_mut()) => return StreamEnd::Replaced(connection),

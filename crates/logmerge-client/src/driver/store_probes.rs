@@ -10,7 +10,12 @@ use crate::shared::Shared;
 pub(super) async fn report_unreachable_stores(shared: &Shared) -> Infallible {
     let (lease, mut had_failure) = (shared.settings().lease, false);
     loop {
-        sleep(if had_failure { lease / 2 } else { lease }).await;
+        sleep(if had_failure {
+            shared.settings().compute_lock_timeouts().failed_store_probe_period
+        } else {
+            lease
+        })
+        .await;
         let store_ids = Box::pin(shared.blocks.probe_stores()).await;
         // A report is repeated, since the leader may have changed.
         if std::mem::replace(&mut had_failure, !store_ids.is_empty()) || had_failure {

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use crate::shared::Shared;
 
 pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
-    let period = shared.settings().lease / 10;
+    let period = shared.settings().compute_lock_timeouts().renewal_period;
     // Periods are counted, so that a pause of this process does not add to the duration.
     let (mut stalled_period_count, mut progress_count) = (0, shared.blocks.get_write_progress_count());
     loop {

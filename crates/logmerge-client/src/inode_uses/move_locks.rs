@@ -21,9 +21,6 @@ use super::UseProtocol;
 use super::changes::InodeEvent;
 use crate::delivery::Delivery;
 
-/// A move is accepted out of order after this many leases. An older move waits at most that long for one faulty node.
-const MAX_DEFERRAL_LEASES: u32 = 2;
-
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum LocalPhase {
     Moving,
@@ -212,7 +209,7 @@ impl UseProtocol<'_> {
     pub(super) fn accept_remote_moves(&mut self) {
         let (now, client_id) =
             (self.environment.clock.get_monotonic_time(), self.client_id.unwrap_or_default());
-        let max_deferral = self.environment.settings.lease * MAX_DEFERRAL_LEASES;
+        let max_deferral = self.environment.settings.compute_lock_timeouts().move_deferral_timeout;
         let MoveLocks { local, remote, expired_retry_time, .. } = &mut self.uses.move_locks;
         let mut accepted_ids = Vec::new();
         for (id, remote) in remote.iter_mut().filter(|(_, remote)| remote.phase == RemotePhase::Deferred) {

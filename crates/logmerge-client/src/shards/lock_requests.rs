@@ -79,7 +79,8 @@ impl Shards {
             return None;
         }
 
-        let pin_timeout = is_pinning.then(|| view.settings.lease / 20 * history.loss_count.clamp(1, 4));
+        let pin_timeout = is_pinning
+            .then(|| view.settings.compute_lock_timeouts().part_pin_timeout * history.loss_count.clamp(1, 4));
         Some(LockWait {
             operation: None,
             parts,

@@ -18,7 +18,11 @@ impl State {
         let ((sender, receiver), settings) = (oneshot::channel(), &self.environment.settings);
         // A refusal can take three leases, and another client waits for every writeback of an invalidation.
         if !self.process.invalidations.is_empty()
-            && self.credit.has_space_refusal(kind, needed_bytes, settings.lease / 10)
+            && self.credit.has_space_refusal(
+                kind,
+                needed_bytes,
+                settings.compute_lock_timeouts().space_refusal_window,
+            )
         {
             sender.send(CreditRefusal::NoSpace).ok();
         } else {

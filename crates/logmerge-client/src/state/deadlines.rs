@@ -42,8 +42,8 @@ impl State {
     /// Called before each lease renewal. A load, a commit or the writeback of a mapping can outlast a revocation's deadline.
     pub fn extend_revocations(&mut self, has_write_progress: bool) {
         let (now, lease) = (self.get_monotonic_time(), self.environment.settings.lease);
-        let stall_timeout = self.environment.settings.compute_lock_timeouts().stall_timeout;
-        if self.operations.unpin_suspended_operations(now, stall_timeout) {
+        let timeouts = self.environment.settings.compute_lock_timeouts();
+        if self.operations.unpin_suspended_operations(now, timeouts.stall_timeout) {
             self.answer_revocations();
         }
         let commit_start_time =
@@ -60,11 +60,13 @@ impl State {
         let awaits_slow_commit = [revocation_time, release_time, credit_time]
             .into_iter()
             .flatten()
-            .any(|time| now > time + self.environment.settings.compute_lock_timeouts().extension_delay);
+            .any(|time| now > time + timeouts.extension_delay);
         // The update of a path can wait for a third client until its fence. By then, unreachable stores have failed a load.
         let awaits_other_client = !self.has_recent_load_failure()
-            && (self.inode_uses.get_unanswered_change_time())
-                .is_some_and(|time| (time + lease * 2 / 3..time + lease * 3).contains(&now));
+            && (self.inode_uses.get_unanswered_change_time()).is_some_and(|time| {
+                (time + timeouts.change_extension_delay..time + timeouts.change_extension_limit)
+                    .contains(&now)
+            });
         let PeriodDelays { is_writing_back, has_slow_load } = self.revocation_delays.finish_period();
         if ((is_writing_back || awaits_other_client) && can_commit)
             || (awaits_slow_commit && has_write_progress)
