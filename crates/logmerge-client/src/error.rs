@@ -24,6 +24,7 @@ pub enum ClientError {
     /// The answer to a downgrade was lost, and its repetition met a lock on bytes that the owner did not hold.
     #[error("the write lock became a read lock, but the rest of the requested range has a conflicting lock")]
     IncompleteDowngrade,
+    /// Also after a panic of one of the client's tasks. Connect a new client.
     #[error("the client is closed")]
     Closed,
     /// Every server refused the credentials, the cluster id or the protocol version.

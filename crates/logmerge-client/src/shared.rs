@@ -75,7 +75,7 @@ impl Shared {
                 if let Some(value) = condition(&mut state) {
                     return Ok(value);
                 }
-                if state.process.lifecycle() == Lifecycle::Closed {
+                if state.process.lifecycle() >= Lifecycle::Closed {
                     return Err(ClientError::Closed);
                 }
                 self.signals.state_changed.notified()

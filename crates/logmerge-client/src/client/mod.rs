@@ -106,7 +106,7 @@ impl Client {
     pub async fn commit(&self) -> Result<Sequence, ClientError> {
         let handle = {
             let mut state = self.shared.state.lock();
-            if state.process.lifecycle() == Lifecycle::Closed {
+            if state.process.lifecycle() >= Lifecycle::Closed {
                 return Err(ClientError::Closed);
             }
             state.start_commit()

@@ -18,7 +18,6 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use smallvec::{SmallVec, smallvec};
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 
 use super::readahead::{MAX_READAHEAD_CHUNKS, SequentialReads};
 
@@ -87,7 +86,8 @@ pub(crate) struct DataCache {
 }
 
 impl DataCache {
-    pub fn start(blocks: BlockClient, capacity_bytes: usize, tasks: &mut JoinSet<()>) -> Arc<Self> {
+    /// Also returns the task that reads ahead.
+    pub fn new(blocks: BlockClient, capacity_bytes: usize) -> (Arc<Self>, impl Future<Output = ()>) {
         let options = OptionsBuilder::new()
             .shards(1)
             .estimated_items_capacity(capacity_bytes / TYPICAL_BLOCK_BYTES)
@@ -101,13 +101,13 @@ impl DataCache {
         let (readahead_queue, mut queued_blocks) = mpsc::channel(MAX_QUEUED_READAHEAD_BLOCKS);
         let data = Arc::new(Self { blocks, cache, readahead_queue, sequential_reads: Mutex::default() });
         let reader = data.clone();
-        tasks.spawn(async move {
+        let task = async move {
             // The operation that needs a block reads it again and handles the error.
             let read_ahead = async |block| drop(reader.read_block(block).await);
             let queued_blocks = stream::poll_fn(|context| queued_blocks.poll_recv(context));
             queued_blocks.for_each_concurrent(2 * MAX_READAHEAD_CHUNKS as usize, &read_ahead).await;
-        });
-        data
+        };
+        (data, task)
     }
 
     pub fn get_part(&self, id: PartId) -> Option<Bytes> {

@@ -9,6 +9,7 @@ mod rejoin;
 mod session;
 mod store_probes;
 mod store_stall;
+mod supervisor;
 mod writer_probes;
 
 use std::sync::Arc;
@@ -19,10 +20,10 @@ use logmerge_rpc::{ServerClient, Transport};
 use logmerge_store::BlockClient;
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
-use tokio::task::JoinSet;
 
 use self::listener_calls::{run_inode_events, run_invalidations, run_lock_confirmations, run_orphan_sweeps};
 use self::session::{find_first_leader, run_session};
+use self::supervisor::Supervisor;
 use self::writer_probes::run_writer_probes;
 use crate::client::Client;
 use crate::data::DataCache;
@@ -46,8 +47,7 @@ impl Client {
             let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
             // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
             let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
-            let mut tasks = JoinSet::new();
-            let data = DataCache::start(blocks.clone(), cache_bytes / 8 * 5, &mut tasks);
+            let (data, readahead) = DataCache::new(blocks.clone(), cache_bytes / 8 * 5);
             // An encoded leaf is about a tenth of a decoded one, so `data` is a second level.
             let nodes = NodeReader::with_cache(data.clone(), cache_bytes / 4);
             let shared = Arc::new(Shared {
@@ -64,15 +64,17 @@ impl Client {
                 blocks,
             });
 
+            let mut supervisor = Supervisor::new(shared.clone());
+            supervisor.spawn_task("readahead", readahead);
             let connection = find_first_leader(&shared).await.map_err(ClientError::Refused)?;
-            tasks.spawn(run_session(shared.clone(), connection));
-            tasks.spawn(run_invalidations(shared.clone(), invalidations));
-            tasks.spawn(run_writer_probes(shared.clone()));
-            tasks.spawn(run_orphan_sweeps(shared.clone()));
-            tasks.spawn(run_lock_confirmations(shared.clone()));
-            tasks.spawn(run_inode_events(shared.clone()));
+            supervisor.spawn_task("session", run_session(shared.clone(), connection));
+            supervisor.spawn_task("invalidations", run_invalidations(shared.clone(), invalidations));
+            supervisor.spawn_task("writer_probes", run_writer_probes(shared.clone()));
+            supervisor.spawn_task("orphan_sweeps", run_orphan_sweeps(shared.clone()));
+            supervisor.spawn_task("lock_confirmations", run_lock_confirmations(shared.clone()));
+            supervisor.spawn_task("inode_events", run_inode_events(shared.clone()));
             shared.wait_until(|state| state.session.client_id()).await?;
-            Ok(Self::new(shared, tasks))
+            Ok(Self::new(shared, supervisor.into_tasks()))
         })
     }
 }

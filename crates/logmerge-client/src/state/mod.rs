@@ -126,6 +126,15 @@ impl State {
         std::mem::replace(self, rejoining).items
     }
 
+    /// Ends every wait for the client. Discarding the components closes the channels of their requests.
+    pub fn fail_client(&mut self) {
+        self.advance_lifecycle(Lifecycle::Failed);
+        self.signals.advisory_locks_changed.notify_waiters();
+        self.reset_registration().mark_transactions_lost();
+        // Last, since the lease observer may panic.
+        self.process.lease.end_after_fence();
+    }
+
     pub fn get_lock_view(&self) -> LockView<'_> {
         borrow_lock_view!(self)
     }

@@ -19,6 +19,8 @@ pub(crate) enum Lifecycle {
     Draining,
     Unregistering,
     Closed,
+    /// Like `Closed`, after a panic of one of the client's tasks.
+    Failed,
 }
 
 #[derive(Default)]

@@ -4,6 +4,7 @@ mod commits;
 mod early_releases;
 mod locks;
 mod model;
+mod panics;
 mod pipelined_commits;
 mod reads;
 mod sessions;
