@@ -1,6 +1,7 @@
 //! One call of an operation's closure. It changes no item until [`Operation::apply_effects`].
 
 mod access;
+mod attempts;
 pub(crate) mod background;
 pub(crate) mod chunks;
 mod effects;

@@ -5,11 +5,11 @@
 
 use super::Misses;
 use super::access::StateAccess;
+use super::attempts::{Blocker, Body};
 use crate::Operation;
 use crate::data::LoadedBlocks;
 use crate::items::ShardLocks;
 use crate::operations::loader::Load;
-use crate::operations::runner::{Blocker, Body};
 use crate::shared::Shared;
 use crate::state::Lifecycle;
 

@@ -9,12 +9,12 @@
 //!   An operation also keeps the credit that it has waited for while it obtains its locks again.
 
 use logmerge_format::BlockError;
-use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal, LockMode};
+use logmerge_rpc::messages::{CreditKind, CreditRefusal, LockMode};
 use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
 
-use super::Misses;
 use super::access::StateAccess;
+use super::attempts::{Blocker, Body};
 use crate::contexts::{OperationContext, OperationId};
 use crate::data::LoadedBlocks;
 use crate::operations::background::is_in_background;
@@ -30,22 +30,9 @@ pub(crate) const MAX_REQUEST_LOCKS: usize = 4096;
 /// After this many rounds of loads, an operation pins its locks and items.
 const MAX_UNPINNED_ROUNDS: usize = 8;
 
-/// Calls the operation's closure, and returns whether it succeeded.
-pub(crate) type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
-
 /// The first this many requests of an operation omit the shared locks that it holds. Those are mostly of its path, are
 /// seldom revoked, and would make every request lock the shard's partitions of the topmost directories.
 const SHORT_REQUEST_COUNT: usize = 4;
-
-/// Why a call of the closure did not finish the operation.
-pub(crate) enum Blocker {
-    Lease,
-    SharedState,
-    Misses(Misses),
-    FullTransaction,
-    /// The kind that is short, and the whole cost.
-    Credit(CreditKind, Credit),
-}
 
 pub(crate) enum Wait<'a> {
     StateChange(Notified<'a>),
@@ -267,45 +254,6 @@ impl<'a> Runner<'a> {
                 }
                 result => result?,
             },
-        }
-        Ok(())
-    }
-}
-
-impl Operation<'_> {
-    /// Calls `body` once, and applies its effects if it succeeds and lacks nothing.
-    pub(crate) fn call_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
-        let result = self.try_body(body);
-        self.return_inodes();
-        result
-    }
-
-    fn try_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
-        // No lock is released while the state is locked, so the operation takes effect within the lease (I10).
-        let time = self.state.get_monotonic_time();
-        if time >= self.state.process.lease.expiry() {
-            return Err(Blocker::Lease);
-        }
-        let is_successful = body(self);
-        if self.misses.is_blocked {
-            return Err(Blocker::Misses(std::mem::take(&mut self.misses)));
-        }
-        if is_successful {
-            let cost = self.compute_cost();
-            if let StateAccess::Exclusive(state) = &self.state {
-                if !self.writes.is_empty() && state.items.open().is_full(self.shared.settings()) {
-                    return Err(Blocker::FullTransaction);
-                }
-                if let Some(kind) = state.credit.find_shortage(cost) {
-                    return Err(Blocker::Credit(kind, cost));
-                }
-            }
-            if !self.reserve_cost(cost) {
-                return Err(Blocker::SharedState);
-            }
-            self.apply_effects(cost, time);
-        } else {
-            self.log_answers(time);
         }
         Ok(())
     }

@@ -8,6 +8,7 @@ mod name_prefixes;
 mod offers;
 mod predictor;
 mod random;
+mod regions;
 mod scan;
 mod usage;
 mod volatile;

@@ -8,7 +8,7 @@ use logmerge_rpc::messages::{
 use logmerge_runtime::HashSet;
 
 use super::predictor::Offers;
-use super::usage::REGION_INODE_COUNT;
+use super::regions::REGION_INODE_COUNT;
 use crate::items::Changes;
 use crate::keys::{BLOCK_INODE_COUNT, get_retained_mode, get_spanned_inodes};
 use crate::locks::{IdleLock, LockView};

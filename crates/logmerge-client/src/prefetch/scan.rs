@@ -8,7 +8,7 @@ use logmerge_format::{InodeGroup, InodeNumber, KeyRange};
 use logmerge_rpc::messages::{Grant, LockMode, Revocation};
 use logmerge_runtime::HashSet;
 
-use super::usage::REGION_INODE_COUNT;
+use super::regions::REGION_INODE_COUNT;
 use crate::locks::{IdleLock, LockView};
 
 const MAX_SCANNED_GROUPS: usize = 1 << 16;

@@ -9,6 +9,7 @@ use logmerge_runtime::HashMap;
 
 use super::misses::{FoundInode, MissHistory};
 use super::name_prefixes::MissedNames;
+use super::regions::REGION_INODE_COUNT;
 use super::scan::ScanLocks;
 use crate::items::{Changes, FrozenChanges};
 use crate::keys::{BLOCK_INODE_COUNT, get_spanned_inodes, is_single_name, parse_item_key};
@@ -24,8 +25,6 @@ const REGION_MISS_THRESHOLD: u32 = 24;
 /// Revocations of absent names in one directory, within `ABSENT_NAME_PERIODS`, at which all its names are released.
 const ABSENT_NAME_THRESHOLD: u32 = 4;
 const ABSENT_NAME_PERIODS: u64 = 8;
-/// An idle writer shares its locks, and takes them back, in aligned regions of this many inodes.
-pub(super) const REGION_INODE_COUNT: u64 = 1024;
 const IDLE_READ_THRESHOLD: u64 = 4;
 const MAX_SHARED_REGIONS: usize = 64;
 const MAX_CREATED_NAMES: usize = 2048;

@@ -1,0 +1,58 @@
+//! One call of an operation's closure, as both ways to run it see it.
+
+use logmerge_rpc::messages::{Credit, CreditKind};
+
+use super::access::StateAccess;
+use super::{Misses, Operation};
+
+/// Calls the operation's closure, and returns whether it succeeded.
+pub(crate) type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
+
+/// Why a call of the closure did not finish the operation.
+pub(crate) enum Blocker {
+    Lease,
+    SharedState,
+    Misses(Misses),
+    FullTransaction,
+    /// The kind that is short, and the whole cost.
+    Credit(CreditKind, Credit),
+}
+
+impl Operation<'_> {
+    /// Calls `body` once, and applies its effects if it succeeds and lacks nothing.
+    pub(crate) fn call_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
+        let result = self.try_body(body);
+        self.return_inodes();
+        result
+    }
+
+    fn try_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
+        // No lock is released while the state is locked, so the operation takes effect within the lease (I10).
+        let time = self.state.get_monotonic_time();
+        if time >= self.state.process.lease.expiry() {
+            return Err(Blocker::Lease);
+        }
+        let is_successful = body(self);
+        if self.misses.is_blocked {
+            return Err(Blocker::Misses(std::mem::take(&mut self.misses)));
+        }
+        if is_successful {
+            let cost = self.compute_cost();
+            if let StateAccess::Exclusive(state) = &self.state {
+                if !self.writes.is_empty() && state.items.open().is_full(self.shared.settings()) {
+                    return Err(Blocker::FullTransaction);
+                }
+                if let Some(kind) = state.credit.find_shortage(cost) {
+                    return Err(Blocker::Credit(kind, cost));
+                }
+            }
+            if !self.reserve_cost(cost) {
+                return Err(Blocker::SharedState);
+            }
+            self.apply_effects(cost, time);
+        } else {
+            self.log_answers(time);
+        }
+        Ok(())
+    }
+}
