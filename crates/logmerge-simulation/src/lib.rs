@@ -100,8 +100,11 @@ async fn run_phases(simulation: &Simulation, seed: u64, mut random: Random) -> S
     tracing::info!(config = ?cluster.config(), "cluster started");
     let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
     cluster.network().set_latency(Duration::ZERO..=max_latency);
-    // A low backlog limit or little space delays calls by itself.
-    if !can_fill_stores(cluster.config()) && cluster.config().settings.backlog_hard_trees > 100 {
+    // A low backlog limit or little space delays calls by itself, and so does a faulty client that has taken arbitrary locks.
+    if cluster.config().settings.lock_predictor != LockPredictorKind::Random
+        && !can_fill_stores(cluster.config())
+        && cluster.config().settings.backlog_hard_trees > 100
+    {
         Box::pin(check_progress(simulation, ClientFault::ALL[seed as usize / 4 % ClientFault::ALL.len()]))
             .await;
     }

@@ -22,6 +22,23 @@ fn first_seeds_keep_every_promise() {
 }
 
 #[test]
+fn first_seeds_keep_every_promise_without_a_lock_predictor() {
+    run_suite("no-predictor", "24");
+}
+
+#[test]
+fn first_seeds_keep_every_promise_with_a_random_lock_predictor() {
+    run_suite("random-predictor", "24");
+}
+
+#[test]
+fn lock_predictor_of_a_suite_reaches_the_clients() {
+    let [learning, none, random] =
+        ["general", "no-predictor", "random-predictor"].map(|suite| run_suite(suite, "1"));
+    assert!(learning != none && learning != random && none != random);
+}
+
+#[test]
 fn first_fence_episodes_have_correct_replays() {
     let totals = run_suite("fences", "24");
     for outcome in ["clean=", "clean_after_remote_changes=", "refused=", "killed="] {
