@@ -68,8 +68,13 @@ Four mounts, three servers and three stores on one shared 32-core host at a load
 The goal of 9 in 10 under `pipeline` is met at the lower rate and missed at the higher. The remaining cases are changed answers of the same form as the flag example, so comparing values cannot accept them.
 Each replay took under 1 s from the notice of the fence, the new registration included. One of 1,002 changes took 0.6 s.
 
-The log's cost was measured with `bench private --clients 1 --time-scale 0.02`, through the library, against the same build without logging, alternately. The host has no instruction counter.
+The log's cost was measured with `bench private --clients 1` for 4 s, through the library, in the release profile. Runs with and without logging alternated, at a load of 55 to 170. The host has no instruction counter.
 
-| Profile | User CPU time per file without the log, µs | With it |
-|---|---|---|
-| dev | 71.5, 72.3, 65.4, 66.9, 74.1 | 84.3, 78.4, 70.3, 77.7, 86.0 |
+| Log | User and system time per file without it, µs | With it | Medians |
+|---|---|---|---|
+| One vector for each thread | 43.0, 42.6, 50.2, 49.8, 43.2 | 48.1, 48.6, 50.0, 44.2, 50.9 | +13% |
+| The same, with `--time-scale 0.02` | 66.9, 52.8, 62.1, 54.7, 58.0 | 81.9, 72.1, 69.9, 69.4, 77.5 | +24% |
+| **Segments of 512 steps** | 50.5, 48.1, 47.0, 43.4, 43.4 | 51.6, 49.9, 53.5, 45.2, 47.8 | +6% |
+
+The target of 5% is missed, by less than the noise. A profile of the first design showed mostly page faults and copies. Short lifetimes probably cost more because the log reaches `dirty_limit` early, so
+that fewer files are created and deleted within one transaction; that row was not repeated with segments. Encoding the steps as bytes should halve the log, and was not tried.
