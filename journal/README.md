@@ -27,6 +27,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [replay](replay.md) | A fenced client repeats its uncommitted operations, and compares every answer | No loss unless another node changed an input; clean in 18 of 22 fences under `pipeline` | Yes |
 | [refusal-by-uid](refusal-by-uid.md) | A uid that lost something in a fence changes nothing; file locks are reclaimed | The guards by process, session and minute are gone | Yes |
 | [client-operations](client-operations.md) | An operation is a closure that restarts after a miss | Atomicity and cancellation need no further code | Yes, without its single mutex |
+| [client-components](client-components.md) | Components below one state, and lock prediction behind a trait | Equal simulations; 31 to 17 fields, and no promise depends on a prediction | Yes |
 | [parallel-operations](parallel-operations.md) | Shared state and 256 item shards | 16 threads reach 2.3 to 3.2x of one; the target was 4x | Yes |
 | [partial-chunks](partial-chunks.md) | Extent lists and section checksums | A 4 KiB read or overwrite moves about 12 KB, not a chunk | Yes |
 | [cold-reads](cold-reads.md) | Locks on whole groups, and a cache of encoded nodes | `scan` overtook MooseFS | Yes |
