@@ -27,7 +27,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     if status.verifying_blocks {
         problems.push(
             "After the upgrade, every block is compared with its reference once. That needs all stores. Until it ends, \
-             replace no disk.".into(),
+             replace no disk that still works.".into(),
         );
     }
     if status.waiting_for_stores {
@@ -92,11 +92,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             host.client_name.escape_debug()
         )
     }));
-    let active_count =
-        status.stores.iter().filter(|store| store.membership == StoreMembership::Active).count();
-    problems.extend(
-        status.stores.iter().filter_map(|store| describe_store_problem(store, active_count, settings)),
-    );
+    problems.extend(status.stores.iter().filter_map(|store| describe_store_problem(store, status, settings)));
     problems.extend(status.store_partitions.iter().map(|partition| {
         format!(
             "Store {} is unreachable for client {} ({}), whose commits wait if another store stops. Check the network and \
@@ -165,8 +161,14 @@ pub async fn find_refusals(transport: &Transport, status: &mut ClusterStatus) {
     .await;
 }
 
-fn describe_store_problem(store: &StoreStatus, active_count: usize, settings: &Settings) -> Option<String> {
+fn describe_store_problem(
+    store: &StoreStatus,
+    status: &ClusterStatus,
+    settings: &Settings,
+) -> Option<String> {
     let index = store.index;
+    let active_count =
+        status.stores.iter().filter(|store| store.membership == StoreMembership::Active).count();
     let advice = match (store.membership, store.up) {
         (StoreMembership::Active, true) if store.caught_up => return None,
         _ if let Some(reason) = &store.refusal => describe_refusal(reason),
@@ -186,6 +188,10 @@ fn describe_store_problem(store: &StoreStatus, active_count: usize, settings: &S
             "misses writes, and copies them from other stores. Check that every client and worker reaches it, and \
              that its disk and network are not overloaded. {STORE_WARNING}"
         ),
+        // No store has caught up until the verification ends, which is reported as one problem.
+        (StoreMembership::Active, true) if status.verifying_blocks && store.missing_blocks == 0 => {
+            return None;
+        }
         (StoreMembership::Active, true) => format!(
             "is catching up, with {} blocks to copy. If that number does not fall, check its log, its disk, \
              `repair_rate`, and that every node reaches it. {STORE_WARNING}",
@@ -319,6 +325,13 @@ mod tests {
         assert_problem(|status| add_store(status).write_error = Some("EIO".into()), "EIO. Free space");
         assert_problem(|status| add_store(status).misses_writes = true, "every client and worker reaches it");
         assert_problem(|status| add_store(status).missing_blocks = 7, "7 blocks to copy");
+        assert_problem(
+            |status| {
+                status.verifying_blocks = true;
+                add_store(status);
+            },
+            "replace no disk that still works",
+        );
         assert_problem(|status| status.blocking_clients.push(Default::default()), "Client 0 () has kept");
         assert_problem(
             |status| status.unreachable_hosts.push(Default::default()),
