@@ -108,6 +108,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [audit](audit.md) | Nine audits by a model, with separate checkers | Defects and their fixes, before lock shards | Record |
 | [audit-shards](audit-shards.md) | Repeat the independent audit on lock shards and the page cache | Found a hang, zeros in cached reads, a failing append and a late one | Current |
 | [audit-fences](audit-fences.md) | Audit replays and refusals through real mounts | Found two ways to lose data, and five avoidable failures after a fence | Current |
+| [audit-upgrade](audit-upgrade.md) | Audit the upgrade, digests, rotation and reads of changing files | Found no loss and no false mismatch; corrected the advice of `status` | Current |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
 | [manual](manual.md) | Split the manual by reader | Holds the thresholds and definitions that only maintainers need | Yes |
 
