@@ -61,4 +61,9 @@ groups:
         expr: increase(logmerge_client_fences_total[1h]) > 0
         for: 0m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} was fenced and may have lost uncommitted changes."}
+        annotations: {summary: "{{ $labels.instance }} was fenced, and other nodes may have waited for it. Check its network and load."}
+      - alert: LogmergeUserRefused
+        expr: logmerge_refused_uids == 1
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refuses the changes of uid {{ $labels.uid }} ({{ $labels.reason }}). Stop that user's jobs there, and run logmerge resume."}

@@ -26,7 +26,7 @@ enum Action {
         #[arg(long)]
         json: bool,
     },
-    /// Free a client's locks, which takes one lease. It loses uncommitted changes, and rejoins if it is running
+    /// Free a client's locks, which takes one lease. Its uncommitted changes are lost, and their users need `logmerge resume`
     Evict {
         /// The client's id
         id: u64,

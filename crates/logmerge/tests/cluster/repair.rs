@@ -104,7 +104,8 @@ fn every_role_exports_metrics_and_the_alert_rules_use_only_those() {
         include_str!("../../../../packaging/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
     let names: Vec<_> = words.filter(|word| word.starts_with("logmerge_")).collect();
     assert!(!names.is_empty());
-    for name in names {
+    // This metric exists only during a refusal. The library's tests of refusals check it.
+    for name in names.into_iter().filter(|name| *name != "logmerge_refused_uids") {
         assert!(pages.concat().contains(&format!("\n{name} ")), "no role exports the metric (name={name})");
     }
 }
