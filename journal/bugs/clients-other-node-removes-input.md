@@ -1,6 +1,6 @@
 # After a fence, another node removes the input of a lost copy
 
-Script and test: `clients/other-node-removes-input`, an expected failure. It is what remains of [clients/other-session-removes-input](clients-other-session-removes-input.md).
+Script and test: `clients/other-node-removes-input`, which passes since a fenced mount replays the copy. `clients/other-node-removes-input-after-eviction` is an expected failure. It is what remains of [clients/other-session-removes-input](clients-other-session-removes-input.md).
 
 **Open: a fix contradicts two promises.** Take two runs. In both, mount 0 has read `a`, is cut off and is fenced, and mount 1 then removes `a`. In the first, `cp a b` ran during the partition, from cached locks.
 No message has left mount 0 since the runs diverged, so no other node can tell them apart. The removal must therefore fail in both, or `cp` must not succeed.

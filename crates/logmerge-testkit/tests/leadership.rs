@@ -73,6 +73,7 @@ async fn new_leader_does_not_fence_an_awaited_client_that_reaches_only_a_followe
             assert_eq!(timeout(max_wait, reader.read("writer")).await.unwrap().unwrap(), vec![round_index]);
             sleep(6 * LEASE).await;
             assert_eq!(cluster.wait_for_leader().await, successor);
+            assert_eq!(writer.fence_count(), 0);
         }
     }
 }

@@ -1,14 +1,17 @@
 """`cp a b && rm a` exits 0 across a fence, and afterward neither file exists.
 
-Usage: copy-then-remove-loses-both.py LOGMERGE_BINARY [--control]
+Usage: copy-then-remove-loses-both.py LOGMERGE_BINARY [--control] [--evict]
 Mount 0 is cut off until it is fenced. With --control the partition ends after 3 s, before the fence.
+With --evict it replays nothing.
 """
 
 import os
 import subprocess
+import sys
 import time
 from pathlib import Path
 
+from fixture.fences import evict_mount
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import log_message, require, wait_until
@@ -41,6 +44,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     if is_control:
         time.sleep(3)
     else:
+        if "--evict" in sys.argv:
+            evict_mount(cluster, local)
         log_message(f"mount 1 lists output after the fence: {os.listdir(remote / 'output')}")
     cluster.unblock_traffic()
     exit_status = shell.wait(90)

@@ -1,13 +1,16 @@
 """After a fence has lost its tree object, git commit exits 0 and leaves a branch that cannot be cloned.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--evict]
 The mount is cut off while git waits for its signing program. With --control it has committed before that.
+With --evict it replays nothing.
 """
 
 import os
 import subprocess
+import sys
 from pathlib import Path
 
+from fixture.fences import evict_mount
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import require, run_shell, wait_until
@@ -37,6 +40,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     if is_control:
         run_shell(f"sync {local}")
     cluster.block_traffic(cluster.servers, ["mount-0"])
+    if "--evict" in sys.argv:
+        evict_mount(cluster, local)
     require(run_shell(f"touch {remote}/file; ls -R {remote}/.git")[0] == 0, "mount-1 is blocked")
     cluster.unblock_traffic()
     if not is_control:

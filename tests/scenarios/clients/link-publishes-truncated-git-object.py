@@ -1,15 +1,18 @@
 """After a fence, link(2) publishes a file that lost its writes. A repeated `git add` and `git commit` then exit 0 with a corrupt object.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--evict]
 The mount is cut off while git writes a loose object. With --control git publishes it by rename (core.createObject=rename).
+With --evict the mount replays nothing.
 """
 
 import hashlib
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
+from fixture.fences import evict_mount
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import log_message, require, run_shell, wait_until
@@ -35,6 +38,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     require(name.startswith("tmp_obj"), "git has already finished the object")
     cluster.block_traffic(cluster.servers, ["mount-0"])
     git.send_signal(signal.SIGCONT)
+    if "--evict" in sys.argv:
+        evict_mount(cluster, cluster.mount_points[0])
     # This waits for the fence.
     os.stat(remote / object_directory / name)
     cluster.unblock_traffic()

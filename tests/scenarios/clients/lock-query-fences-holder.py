@@ -40,7 +40,7 @@ def run_test(binary, directory, is_control):
     contents = (remote / "data").read_bytes()
     print("expected: fsync success, contents=b'first second', fence_count=0")
     print(f"actual:   fsync {outcome}, contents={contents}, fence_count={cluster.count_fences('mount-0')}")
-    return contents != b"first second"
+    return contents != b"first second" or cluster.count_fences("mount-0") > 0
 
 
 run_scenario(run_test, timeout=90)

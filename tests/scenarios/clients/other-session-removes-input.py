@@ -1,8 +1,9 @@
 """After a fence, another login session removes the input of a lost copy.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--other-node] [--same-process [--in-place | --mapping]]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--other-node [--evict]] [--same-process [--in-place | --mapping]]
   --control       the copy is synced
-  --other-node    the input is removed through another mount
+  --other-node    the input is removed through another mount, and the copy is replayed
+  --evict         it is not replayed, as in the other cases
   --same-process  the copying process truncates the input instead
   --in-place      it writes over the input
   --mapping       it stores over the input through a mapping
@@ -37,7 +38,7 @@ def run_test(binary, directory, is_control):
     if is_control:
         run_command("sync", local / "b")
     cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
-    if "--other-node" not in sys.argv:
+    if "--other-node" not in sys.argv or "--evict" in sys.argv:
         evict_mount(cluster, local)
     # This waits for the fence.
     (remote / "b").exists()

@@ -25,8 +25,9 @@ def run_test(binary, directory, is_control):
     time.sleep(25)
     cluster.unblock_traffic()
     result = try_call(os.fsync, descriptor)
-    print(f"expected: fsync succeeds\nactual:   {result}")
-    return result != "ok"
+    fence_count = cluster.count_fences("mount-0")
+    print(f"expected: result='ok' fence_count=0\nactual:   {result=} {fence_count=}")
+    return (result, fence_count) != ("ok", 0)
 
 
 run_scenario(run_test)

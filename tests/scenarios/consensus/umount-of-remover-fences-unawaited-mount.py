@@ -42,7 +42,7 @@ def run_test(binary, directory, is_control):
     print(
         f"expected: fsync='ok' contents=b'result' fence_count=0\nactual:   fsync={result!r} {contents=} {fence_count=}"
     )
-    return result != "ok"
+    return (result, contents, fence_count) != ("ok", b"result", 0)
 
 
 run_scenario(run_test, timeout=70, uses_tmpfs=True)

@@ -46,8 +46,9 @@ def run_test(binary, directory, is_control):
     copy_credentials()
     wait_for_exit(reader_id, 30)
     result = try_call(os.fsync, descriptor)
-    print(f"expected: fsync succeeds\nactual:   fsync={result}, contents={read_file(reader_path)}")
-    return result != "ok"
+    contents, fence_count = read_file(reader_path), sum(map(cluster.count_fences, cluster.mounts))
+    print(f"expected: result='ok' fence_count=0\nactual:   {result=} {fence_count=} {contents=}")
+    return (result, fence_count) != ("ok", 0)
 
 
 run_scenario(run_test, uses_tmpfs=True)

@@ -79,7 +79,7 @@ def main(binary, directory, is_control):
     print(
         f"actual:   {len(violations)} protocol violations; write error: {error}; longest write: {longest_seconds:.1f} s"
     )
-    return 1 if violations and error else 0
+    return bool(violations or error)
 
 
 run_scenario(main)

@@ -328,4 +328,5 @@ async fn repeated_non_blocking_lock_attempts_do_not_fence_a_holder_without_store
         cluster.network().heal_partitions();
     };
     tokio::join!(holder.commit(), poll_lock).0.unwrap();
+    assert_eq!(get_counter(&holder, "client_fences"), 0);
 }

@@ -110,12 +110,12 @@ fn kill_leader(cluster: &Cluster) {
     cluster.send_signal(&format!("server-{}", cluster.get_status_number("leader")), Signal::KILL);
 }
 
-#[track_caller]
 /// Ends the refusals that follow a fence, for the mount that contains `path`.
 fn resume_mount(path: &std::path::Path) {
     rustix::fs::setxattr(path, "system.logmerge.resume", b"", rustix::fs::XattrFlags::empty()).unwrap();
 }
 
+#[track_caller]
 fn assert_no_mount_was_fenced(cluster: &Cluster) {
     assert_eq!(cluster.run_script("stat mnt/*/. >/dev/null; sed -n '/was fenced/p' mount-*/log"), "");
 }

@@ -1,0 +1,60 @@
+# Review of the tests that 0.4.0 changed
+
+The reviewer is a model that wrote none of the changes. It read the diff of every test since 0a3338e, and compared the promises and the known issues of both versions.
+
+| Reviewed | Count | Result |
+|---|---|---|
+| Deleted scenarios | 59 | 27 needed an overlay's upper layer and 6 an unprivileged mount: both refusals are tested. 20 pinned the old guards and 4 the unmount hook: three tables of jobs assert the same outcomes. 2 show what ext4 does too |
+| Deleted Rust tests | 8 | 6 pinned the old guards, 1 needed an unprivileged mount, and 1 was merged with its twin |
+| Changed files | 103 of scenarios, 52 of Rust tests | Many are renames. No limit on a wait or a cost was raised |
+| Rows that left the known issues | 25 | 22 are fixed, gone with their feature, replaced by the refusal of a uid, or equal on ext4. 3 are back |
+
+## The replay blinded tests that nobody had changed
+
+The largest loss of strictness was in no diff. Tests of "this fault fences no healthy mount" took a failed `fsync`, a lost write or a free file lock as the sign of a fence. A replay hides all three.
+With a mount cut off for 2.7 leases, `run_outage` saw `fsync='ok'`, the right contents, a held lock and `fence_count=1`, which its old condition accepted.
+
+| Tests | Now |
+|---|---|
+| The 7 scenarios whose result is that of `run_outage` | Any fence fails them |
+| `clients/lock-query-fences-holder`, `consensus/new-leader-fences-partitioned-mount`, both `consensus/umount-of-*-fences-unawaited-mount`, `operator/rotation-skips-reconnecting-mount`, `operator/slow-rotation-fences-unawaited-mount`, and two Rust tests | The same |
+| `stress/close-burst-fences-mount` required both a protocol violation and a failed write | Either fails it |
+| Three scenarios of a lost output, with `cp` and git, could replay it | Each has a variant with an eviction |
+| `clients/slow-commit-exposes-partial-*` had no commit between the parts of a write | Each part exceeds `dirty_limit`, and the set-up fails unless the write has waited. With 300 buffers `pwritev` did not wait, so there are 1,000 |
+
+Each passed five runs, so none found a fence that the replay had hidden. The tests of partial writes were not run against a planted bug.
+Tests were found by their names and descriptions, so one that only implies the absence of a fence may remain blind.
+
+## Known issues that were missing
+
+| Issue | Evidence |
+|---|---|
+| After a writeback has failed with `ENOSPC`, the job can remove its input. **This is a regression** | `pages/input-removed-after-full-writeback` fails. At 0a3338e the `unlink` fails with `ENOSPC` |
+| Another node or uid removes the input of a lost output | The old scenario passes through the replay. Its variant with an eviction, `clients/other-node-removes-input-after-eviction`, fails. At 0a3338e other uids of that mount were guarded for a minute |
+| A `writev` whose caller stalls is not atomic | The row had become an exception in the manual. ext4 was compared only for a crash and for cached reads |
+| A refused uid's `O_RDWR` descriptor fails other users' reads and mappings | The expected failure had become a test that requires `SIGBUS` |
+| A server or store that restarts during a rotation is cut off | Reported by the change's author, and not run |
+
+P1 to P5 are unchanged, and P6 is stronger.
+
+## Still less strict
+
+| Test | Difference |
+|---|---|
+| `names/fchdir-uses-old-mode`, `open-uses-old-mode`, `access-uses-old-mode`, `unreachable-open-file-gives-eio`, and the two Rust tests of mounts without DAC capabilities | Their trigger was an inode that the mount could not reach. What remains of it, a refresh that takes over 5 s, has no test |
+| `locks/ofd-locks-stall-mount`, `pages/{detached-mount,last-page}-raises-sigbus`, `pages/syncfs_skips_mapped_stores`, `pages/delayed-lseek-returns-unbounded-size`, `programs/stdio-write-fails-with-eintr` | The same assertions, but the kind of mount that failed them is gone |
+| `clients/umount-of-netdev-mount-skips-commit`, `clients/syncfs-and-umount-commit-nothing` | No commit is required while another mount remains, as on ext4 |
+| `clients/crash-commits-partial-writev` | Deleted. No test stalls the caller of a `writev` |
+| `names/overlay-copy-estale-after-lower-link` | It passes with a local upper layer and no `index`. The same case with `index` has no test |
+| `clients/idle-lost-lock-fails-other-mappings`, `lost-lock-reads-new-version` and its variants, `lost-lock-child-overwrites`, `locks/lost-lock-reads-from-cache`, `fence_discards_the_pages_that_were_written_back_past_the_lease` | They accept or require an error for a bystander, as the rule of refusals does |
+| Scenarios whose bystander got another uid | A process of the same uid is now refused |
+| `consensus/staggered-majority-is-fenced` and its `--tie` variant | The timeout of the whole scenario rose from 70 s to 120 s, for two partitions that are both checked |
+| `cut_off_holder_of_the_last_credit_causes_no_enospc` | `close` may succeed, if no uid is refused |
+| `system_calls_stay_within_their_round_trips` | Merging is paused during the calls. Its limits never included a merge |
+| `item_of_the_first_record_is_discarded_under_a_release_that_waits_for_the_second` | Its author reports that it now checks the range to discard, and no longer the call that discards it |
+| The test of the example alerts | It skips `refused_uids`, which exists only during a refusal. The library's tests check that name |
+
+## What the manual left unclear
+
+Before it saw any code, the reviewer read the manual as a new user. It could not tell whether calls wait during a fence, how much work is at stake, whether one user's conflict drops other users' changes,
+how a user recognizes a refusal, or whether a refusal protects an input from other nodes. "After a fence" now answers each. The changelog had not mentioned the replay.
