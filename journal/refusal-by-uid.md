@@ -23,7 +23,26 @@ failures, and the manual needed 686 words. Every fence also ended every file loc
 - One thread can sync what another wrote. Without processes, each caller of a uid that lost a change is told once, until the resume.
 - The adapter still groups threads by process for two optimizations: the commit of a removal by a user of `fcntl` locks, and the writeback of a caller's mappings before a create or removal.
   By uid, one open SQLite database would make each of that user's removals wait for a commit.
-- A writeback that fails with `ENOSPC` refuses nobody, since the user must free space. Only that file's next `rename` or `link` fails, so the removal of an input is no longer guarded then.
+- A writeback that fails with `ENOSPC` refuses nobody, since the user must free space. It [fails one removal](#a-failed-writeback-on-a-full-file-system) instead.
+
+## A failed writeback on a full file system
+
+At first only the file's next `rename` or `link` reported it. A review found the regression: after `mmap`, `close`, a store, `munmap` and `unlink` of the input, both files were lost and no call had failed.
+Version 0.3.0 failed the removals of that session for a minute.
+
+| Option | Result |
+|---|---|
+| Refuse the uid until a resume | The user cannot free space. Not built |
+| Fail each removal until one is repeated | It covers `rm -r`, but on an unattended node nothing repeats one, so it is the same refusal. Not built |
+| Fail one removal for each failed writeback | A large file has thousands, and a mapping that keeps storing [never lets `rm` succeed](bugs/pages-full-file-system-refuses-rm.md). Not built |
+| Fail one removal for the uid | Parallel jobs lose their outputs together, and only one would be told. Not built |
+| **Fail one removal, rename or truncation for each output and uid** | In use. A handle's further errors add none until it has reported one |
+
+`msync`, `fsync` or `close` of the output cancels the report. `syncfs` does not, since `sync` discards its error.
+`pages/input-removed-after-full-writeback` passes, and in `pages/full-file-system-refuses-rm` the second `rm` succeeds.
+
+This reports the loss, and does not prevent every further one. `rm a b` fails for `a` and removes `b`, and another process of the uid can get the error instead of the job. Version 0.3.0 covered both within its minute.
+A uid with many such outputs needs as many attempts to free space.
 
 ## Cost
 

@@ -52,6 +52,11 @@ A model that tested real mounts then found these:
 - **A sweep on a mount that was itself cut off** continued after its rejoin. The half lease now covers every wait of an orphan. That still lost files in 2 of 8 rounds,
   since a request for a sweep can wait in the network until the cut ends. A client whose lease has expired now ignores it.
 
+## Directory times are answers
+
+A directory's time that `stat` has returned is compared like any other answer. So git, `realpath` and bash's `cd` get their uid [refused](bugs/clients-ancestor-stat-refuses-uid.md) if another node creates an unrelated name in an ancestor during a fence.
+The alternative, never comparing directory times, lost committed data in the [flag example](audit-fences.md#findings). A refusal is safe, so the comparison stays. How often it happens on a busy cluster is unmeasured.
+
 ## Measurements
 
 The shares of clean replays are from before those six fixes.

@@ -29,7 +29,7 @@ Tests were found by their names and descriptions, so one that only implies the a
 
 | Issue | Evidence |
 |---|---|
-| After a writeback has failed with `ENOSPC`, the job can remove its input. **This is a regression** | `pages/input-removed-after-full-writeback` fails. At 0a3338e the `unlink` fails with `ENOSPC` |
+| After a writeback has failed with `ENOSPC`, the job can remove its input. **This is a regression** | `pages/input-removed-after-full-writeback` failed until [its fix](bugs/pages-input-removed-after-full-writeback.md). At 0a3338e the `unlink` fails with `ENOSPC` |
 | Another node or uid removes the input of a lost output | The old scenario passes through the replay. Its variant with an eviction, `clients/other-node-removes-input-after-eviction`, fails. At 0a3338e other uids of that mount were guarded for a minute |
 | A `writev` whose caller stalls is not atomic | The row had become an exception in the manual. ext4 was compared only for a crash and for cached reads |
 | A refused uid's `O_RDWR` descriptor fails other users' reads and mappings | The expected failure had become a test that requires `SIGBUS` |

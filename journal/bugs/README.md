@@ -162,7 +162,8 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`syncfs(2)` and `umount2(2)` succeeded without a commit on some mounts](clients-system-calls-commit-nothing.md) | `clients/system-calls-commit-nothing` |
 | [After a fence, `cp a b && rm a` lost both files](clients-copy-then-remove-loses-both.md) | `clients/copy-then-remove-loses-both` |
 | [After a fence, another node removes the input of a lost copy](clients-other-node-removes-input.md) | `clients/other-node-removes-input`, `clients/other-node-removes-input-after-eviction` |
-| [After a writeback has failed with `ENOSPC`, a job removes its input](../review-of-changed-tests.md#known-issues-that-were-missing) | `pages/input-removed-after-full-writeback` |
+| [After a writeback had failed with `ENOSPC`, a job removed its input](pages-input-removed-after-full-writeback.md) | `pages/input-removed-after-full-writeback` |
+| [After a fence, an unrelated name in an ancestor directory refuses a uid](clients-ancestor-stat-refuses-uid.md) | `clients/ancestor-stat-refuses-uid` |
 | [After a fence, another login session removed the input of a lost copy](clients-other-session-removes-input.md) | `clients/other-session-removes-input` |
 | [After a fence, a process overwrote the input of its own lost copy](clients-process-overwrites-own-input.md) | `clients/process-overwrites-own-input` |
 | [Servers on old disk copies served old data while the stores were down](operator-old-servers-serve-without-stores.md) | `operator/old-servers-serve-without-stores` |

@@ -364,8 +364,9 @@ impl File {
 
     /// Like [`FileSystem::set_attributes`], and the handle fails if the change is lost.
     pub async fn set_attributes(&self, changes: AttributeChanges) -> Result<Attributes> {
-        self.modify_inode(|operation, inode| inode.apply_changes(operation, &self.to_file_system(), &changes))
-            .await
+        let caller = self.to_file_system();
+        caller.report_to_truncation(&changes)?;
+        self.modify_inode(|operation, inode| inode.apply_changes(operation, &caller, &changes)).await
     }
 
     /// `ftruncate`.
@@ -392,6 +393,7 @@ impl File {
     /// Deallocates a range, which then reads as zeros. The size is unchanged. Atomic for each 64 MiB of data.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<()> {
         let end = compute_end(offset, length)?;
+        self.description.shared.losses.report_to_removal(self.to_file_system().caller.uid)?;
         let mut resume_offset = Some(offset);
         while let Some(start) = resume_offset {
             let zero_batch = |operation: &mut Operation<'_>, inode: &mut Inode| {

@@ -32,8 +32,9 @@ impl HandleStatus {
         self.0.lock().is_failed = true;
     }
 
-    pub fn record_writeback_error(&self, error: Error) {
-        self.0.lock().writeback_error = Some(error);
+    /// Returns whether the handle had no unreported error.
+    pub fn record_writeback_error(&self, error: Error) -> bool {
+        self.0.lock().writeback_error.replace(error).is_none()
     }
 
     pub fn report_writeback_error(&self) -> Result<()> {

@@ -258,7 +258,14 @@ impl File {
         let mut table = shared.page_writers.table.lock();
         let mut writers = Vec::from_iter(table.iter_writers(inode, fence_count));
         if self.has_valid_pages(fence_count) {
-            writers.iter().for_each(|writer| writer.status.record_writeback_error(error.clone()));
+            // A mapping that keeps storing must not keep its uid from freeing space, so a handle's repeated error fails no removal.
+            let (is_first_for_inode, mut uids) = (!shared.losses.has_failed_writeback(inode), Vec::new());
+            for writer in &writers {
+                let is_first_for_handle = writer.status.record_writeback_error(error.clone());
+                if is_first_for_handle || is_first_for_inode {
+                    uids.extend(writer.iter_callers().map(|caller| caller.uid));
+                }
+            }
             // The pages are about to revert, and a program that uses them as shared memory checks neither `msync` nor `close`.
             // File locks indicate such a program. Any other may go on to `msync`, and get the error there instead of `SIGBUS`.
             if error.kind() == ErrorKind::Fenced
@@ -270,7 +277,7 @@ impl File {
                     writer.has_reverted_pages = true;
                 }
             }
-            return shared.losses.record_failed_writeback(inode, error.clone());
+            return shared.losses.record_failed_writeback(inode, error.clone(), &uids);
         }
         writers.iter().for_each(|writer| writer.status.mark_failed());
         let mut callers = Vec::from_iter(writers.iter().flat_map(|writer| writer.iter_callers()));

@@ -50,7 +50,7 @@ enum RenameStep {
         moved: [Option<(InodeNumber, MoveLockState)>; 2],
     },
     NeedsMoveLock(Vec<InodeNumber>),
-    /// The rename would publish a file that lacks stores through a mapping.
+    /// Has the source. It, or another file that the caller's uid has mapped, lacks stores.
     HasFailedWriteback(InodeNumber),
 }
 
@@ -138,7 +138,8 @@ impl FileSystem {
             if target == Some(source) {
                 return Ok(RenameStep::Applied { replaced: None, moved: [None; 2] });
             }
-            if self.shared.losses.has_failed_writeback(source.inode) {
+            let losses = &self.shared.losses;
+            if losses.has_failed_writeback(source.inode) || losses.has_removal_report(self.caller.uid) {
                 return Ok(RenameStep::HasFailedWriteback(source.inode));
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
@@ -187,6 +188,7 @@ impl FileSystem {
             RenameStep::NeedsMoveLock(directories) => return Ok(RenameOutcome::NeedsMoveLock(directories)),
             RenameStep::HasFailedWriteback(inode) => {
                 self.shared.losses.report_failed_writeback(inode)?;
+                self.shared.losses.report_to_removal(self.caller.uid)?;
                 return Box::pin(self.try_rename(request, move_lock)).await;
             }
         };

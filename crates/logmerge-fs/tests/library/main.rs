@@ -4,6 +4,7 @@ mod advisory_locks;
 mod appends;
 mod attributes;
 mod directory_times;
+mod failed_writebacks;
 mod fences;
 mod files;
 mod namespace;
