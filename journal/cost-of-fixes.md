@@ -1,7 +1,7 @@
 # What the correctness fixes cost
 
-This is every run behind [Current build](../docs/performance.md#current-build), which has the commands. None was discarded. b1c06c7 precedes the fixes in `bugs/`.
-The manual has the series of f96d6fa, which replaced those of 72851ee, e3a899d and 868b5c9. The later fixes had only the check below.
+This is every run behind [the figures of f96d6fa](earlier-builds.md#commit-f96d6fa), which has the commands. None was discarded. b1c06c7 precedes the fixes in `bugs/`.
+That page has the series of f96d6fa, which replaced those of 72851ee, e3a899d and 868b5c9. The later fixes had only the check below.
 
 ## Check of 550ec1b
 

@@ -1,6 +1,6 @@
 # One host: the runs for 0.2.0
 
-This is every run behind [One host](../docs/performance.md#one-host). None was discarded. Each series had a new virtual machine that ran nothing else: 32 AMD EPYC
+This is every run behind [One host](earlier-builds.md#one-host). None was discarded. Each series had a new virtual machine that ran nothing else: 32 AMD EPYC
 cores, Linux 6.18.44, one ext4 disk. Builds are `cargo build --release -p logmerge`, and everything ran as root. "Steal" is the time that the machine's cores
 waited for their host, summed over the cores. 5523b82 is the start of this release's work.
 

@@ -53,7 +53,7 @@ An idle mount has an RSS of 23 to 24 MiB. The highest peak in these runs was 262
 
 ## Second series: commit d3304b2
 
-The method is in [performance.md](../docs/performance.md#one-host). Each round ran v0.1.0, MooseFS and d3304b2, in that order. No run was discarded. The host
+The method is in [earlier-builds.md](earlier-builds.md#one-host). Each round ran v0.1.0, MooseFS and d3304b2, in that order. No run was discarded. The host
 disturbed the third run of d3304b2: its virtual CPUs waited 130 s in total, against 6 and 19 s. The single runs at other client counts and on 50 million
 items belong to that run. MooseFS ran all workloads but `scan` on one cluster per round. Its `scan` tree was built once through mounts, and it was restarted
 before each scan.
