@@ -22,3 +22,7 @@ A node asks the voters itself, instead of waiting for the leader's order. Stores
 **Cost.** Whoever holds the old credentials can keep them valid by staying connected. So a leak needs `--force`, and `credentials status` names each such peer.
 
 **Tests.** `operator/slow-rotation-loses-file-lock`, which was an expected failure, and `tests/rotation.rs` of `logmerge-rpc`.
+
+**A mistake.** A connection with earlier credentials was taken to show that its peer had not switched. But a server can switch between refusing a node's new credentials and accepting its old ones. Both ends have then switched,
+nothing ends that connection, and the rotation never completes. The first full test run met this once. A node now tries its newer credentials again after such a connection is up, at the cost of a third handshake during a rotation.
+A test that moves the server's switch through the handshake in steps of 5 ms failed before the change.

@@ -236,26 +236,43 @@ impl Transport {
     }
 
     /// Uses this node's newest credentials that the peer has.
+    ///
+    /// A peer can switch between its refusal of the newer credentials and its acceptance of earlier ones. That connection would
+    /// keep the rotation from ending, so the newer ones are tried again afterward. A later switch ends the connection itself.
     async fn open_secure_stream(
         &self,
         address: &str,
         route: &Route,
         service: Service,
     ) -> Result<SecureStream, RpcError> {
-        let (entries, mut first_refusal) = (self.lock_keyring().list_entries(), None);
-        for KeyringEntry { credentials, revocation } in entries {
+        let entries = self.lock_keyring().list_entries();
+        let (mut index, mut stream) =
+            self.open_first_accepted_stream(&entries, address, route, service).await?;
+        while index > 0 {
+            match self.open_first_accepted_stream(&entries[..index], address, route, service).await {
+                Err(RpcError::Refused(_)) => break,
+                result => (index, stream) = result?,
+            }
+        }
+        let (credentials, peer_role) = (&entries[index].credentials, service.get_provider_role());
+        stream.unswitched_peer = self.lock_keyring().record_peer(credentials, peer_role, get_host(address));
+        Ok(stream)
+    }
+
+    /// Also returns the index of the first of `entries` that the peer accepts.
+    async fn open_first_accepted_stream(
+        &self,
+        entries: &[KeyringEntry],
+        address: &str,
+        route: &Route,
+        service: Service,
+    ) -> Result<(usize, SecureStream), RpcError> {
+        let mut first_refusal = None;
+        for (index, KeyringEntry { credentials, revocation }) in entries.iter().enumerate() {
             let stream = revocation.bind_stream(self.open_stream(address, route, service).await?);
-            match SecureStream::connect(stream, &credentials, service).await {
-                Ok(stream) => {
-                    let unswitched_peer = self.lock_keyring().record_peer(
-                        &credentials,
-                        service.get_provider_role(),
-                        get_host(address),
-                    );
-                    return Ok(SecureStream { unswitched_peer, ..stream });
-                }
+            match SecureStream::connect(stream, credentials, service).await {
                 Err(error @ RpcError::Refused(_)) => _ = first_refusal.get_or_insert(error),
-                Err(error) => return Err(error),
+                result => return Ok((index, result?)),
             }
         }
         Err(first_refusal.expect("a keyring has an entry"))

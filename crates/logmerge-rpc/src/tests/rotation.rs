@@ -103,3 +103,25 @@ async fn second_rotation_keeps_the_credentials_of_a_node_that_missed_the_first()
     switch_node(&servers[0], &create_successor(&second));
     connect_to_server(&fixture.create_client_transport()).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn server_that_switches_during_a_handshake_keeps_no_connection_with_earlier_credentials() {
+    const LATENCY: Duration = Duration::from_millis(10);
+    for half_latency_count in 0..30 {
+        let fixture = Fixture::new();
+        fixture.network.set_latency(LATENCY..=LATENCY);
+        let ((servers, _tasks), successor) =
+            (start_servers(&fixture).await, create_successor(&fixture.credentials));
+        let client = fixture.create_client_transport();
+        switch_node(&client, &successor);
+        let switch_servers = async {
+            sleep(LATENCY * half_latency_count / 2).await;
+            servers.iter().for_each(|server| switch_node(server, &successor));
+        };
+        // The switch may also end the connection or its handshake.
+        let (_connection, ()) = tokio::join!(connect_to_server(&client), switch_servers);
+        sleep(4 * LEASE).await;
+        let state = servers[0].get_rotation_state();
+        assert!(!state.accepts_earlier_credentials, "half_latency_count={half_latency_count}, {state:?}");
+    }
+}
