@@ -46,5 +46,14 @@ Few files are deleted in so short a run, so it understates the cost of merging.
 | First lookup in `churn` at 3,216 files/s | 49.3; 46.4; 49.8 | 79.7; 77.6; 78.6 |
 | `fsync` at 480 files/s | 33.6; 33.2; 33.8 | 46.7; 48.2; 47.4 |
 
-Steal time was under 1 s in each. The prototype gave 27.7 and 45 ms for the first lookup, and a p50 of 29.6 ms for `fsync`. **The first lookup is 1.8 times that, and the cause is not known.**
-0a3338e has no emulated delays, so a slower build cannot be told apart from a different emulation or load.
+Steal time was under 1 s in each. The prototype gave 27.7 and 45 ms for the first lookup, and a p50 of 29.6 ms for `fsync`. The first lookup is 1.8 times that, and a slower build was suspected.
+
+**The shard servers make the difference.** The phase starts six by default. Two clusters of 950f694, in the dev profile and side by side on one idle host, gave these in one run each:
+
+| Shard servers | First lookup p50 / p99, ms | `fsync` p50, ms |
+|---|---|---|
+| 0 | 29.8 / 45.4 | 31.7 |
+| 6 | 47.2 / 84.4 | 31.9 |
+
+So the emulation agrees with the prototype when the leader has the locks. A release takes effect only when its host has applied the commit, and a shard server gets the log later than the leader.
+That is the probable cause, but it was not traced, and 17 ms is more than one further hop explains.
