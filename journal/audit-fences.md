@@ -70,3 +70,25 @@ ancestor made the replay unclean, and the uid was refused. All three cases had b
 ## Not covered
 
 Older kernels, separate machines, shard servers, power loss, evictions, rollbacks, the hard backlog limit, and cuts of over 18 leases.
+
+## Repeated on fcc2f30
+
+A second tester, also a model, repeated the audit after the restructuring and the last fixes, with the same checkers. It did not plant violations again. No synced data was lost, nothing hung, and each `fsck` passed.
+
+| Run | Size | Result |
+|---|---|---|
+| Private programs, 15 s cuts at the default lease | 18 fences, 13,946 records | No lost operation and no failed call |
+| `pipeline`, the same cuts | 18 fences, 7 with nothing to replay | 2 dropped operations. In 6 more the replay was clean, but other nodes missed files until it had run |
+| Private programs with failovers, 4 s lease | 18 fences, 5,191 records | 29 violations, whose logs point to the first finding |
+| Shared files | 14 fences, 4,655 records | No violation |
+| Interrupted replays | 10 fences, 24,000 calls | No violation |
+| Flag cases; other directed cases | 32; 47 | All pass; 10 fail, as in the first audit, 6 of them for a directory's time |
+| Sweeps with failovers | 120 open removed files | None lost |
+| Full file system | 246 jobs, 8 at a time | Each got an error and kept its input |
+| Simulation | 120 fence seeds and 255 general ones | No failure |
+
+1. A leader change between the fence and the rejoin loses file locks that nobody took, since only the old leader knew whether they were broken. One such fault dropped 189 operations on three mounts.
+   That is the design, but the manual did not say so. Replicating the locks of fenced clients would remove it.
+2. The two `pipeline` fences dropped 99 and 77 operations after a changed inode. **The cause is not known**: the guess that another node had removed files that the mount had read did not reproduce it.
+3. Between a fence and the replay, other nodes do not see the fenced client's completed calls. P6 permits that, but a job that was told of a file by other means gets `ENOENT`.
+4. A replayed `chown` is announced after calls resume, so the new owner's remote `fchmod` failed in 5 of 8 trials, for about 3 ms.

@@ -49,3 +49,20 @@ Steal time is summed over the cores, for the 6 to 13 s of a workload with its cl
 The manual's plot has the medians of these rows and of `churn` above, drawn with `write_plot` of `scripts/plot-merge`.
 
 `scripts/demo` ran once in a new checkout of c149a35 that was already built: 40 s, 1,114 files/s, no wrong answer, no error and a clean `fsck`.
+
+## After the restructuring
+
+Commit fcc2f30 has the split adapter, the client's components and the last fixes of the replay. It ran alternately with 0a3338e on another virtual machine of the same type, with the same commands.
+Steal time was under 1 s of each workload's run, so this is the quietest comparison. No run had a wrong answer or an error.
+
+| 24 mounts, runs 1; 2; 3 | 0a3338e | fcc2f30 | Medians |
+|---|---|---|---|
+| `private`, files/s | 7,408; 7,187; 7,474 | 6,685; 7,072; 7,231 | 0.95x |
+| `churn`, files/s | 3,383; 3,414; 3,546 | 3,383; 3,350; 3,347 | 0.98x |
+| `pipeline`, files/s | 2,665; 2,747; 2,762 | 2,593; 2,701; 2,782 | 0.98x |
+| `churn`, first lookup p50, ms | 6.0; 6.1; 5.8 | 6.2; 5.8; 5.8 | 0.97x |
+| `churn`, first lookup p99, ms | 12.3; 11.9; 11.1 | 11.3; 10.4; 11.5 | 0.95x |
+| `pipeline`, first lookup p50, ms | 3.3; 3.2; 3.0 | 3.3; 3.2; 3.3 | 1.02x |
+| `pipeline`, first lookup p99, ms | 29.2; 27.8; 28.3 | 27.7; 30.8; 28.8 | 1.02x |
+
+So the fixes and the restructuring together cost about 5% of `private` and 2% of the others; the operation log is the probable part. The suspected rise of the first lookup's p99 did not appear.
