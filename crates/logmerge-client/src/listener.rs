@@ -2,6 +2,7 @@
 
 use async_trait::async_trait;
 use logmerge_format::InodeNumber;
+use logmerge_rpc::messages::SweepPermit;
 
 /// The client holds none of its mutexes during a call.
 #[async_trait]
@@ -31,8 +32,9 @@ pub trait ClientListener: Send + Sync {
     /// Called after a fence, before any operation runs, with the advisory locks that this client could not reclaim.
     fn handle_lost_locks(&self, _locks: &[crate::AdvisoryLock]) {}
 
-    /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap.
-    async fn sweep_orphans(&self);
+    /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap. See
+    /// [`Client::check_sweep_permit`](crate::Client::check_sweep_permit).
+    async fn sweep_orphans(&self, permit: SweepPermit);
 
     /// Returns when the advisory locks on `inodes` of every file that has been closed so far are released.
     async fn finish_closes(&self, _inodes: Vec<InodeNumber>) {}

@@ -18,6 +18,7 @@ pub(crate) enum PendingRequest {
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
     Segments,
     InodeGroup,
+    SweepPermit(oneshot::Sender<bool>),
 }
 
 impl PendingRequest {

@@ -294,10 +294,10 @@ impl FileSystem {
     }
 
     /// Deletes the committed orphans that no client has open, and finishes interrupted truncations. The leader
-    /// asks one client to do this periodically, so applications need not.
+    /// asks one client to do this periodically, so applications need not. Unlike those sweeps, this one does not spare the open
+    /// files of a fenced client that has yet to rejoin.
     pub async fn sweep_orphans(&self) -> Result<()> {
-        while crate::orphans::sweep_orphans(&self.shared.client).await?.is_break() {}
-        Ok(())
+        crate::orphans::sweep_orphans(&self.shared.client, None).await
     }
 
     /// Runs `body` as one atomic operation. It may be called several times, so it must have no side effects.
@@ -403,8 +403,8 @@ impl ClientListener for Shared {
         self.lock_holders.record_lost_locks(locks, &self.refusals);
     }
 
-    async fn sweep_orphans(&self) {
-        if let Err(error) = crate::orphans::sweep_orphans(&self.client).await {
+    async fn sweep_orphans(&self, permit: logmerge_rpc::messages::SweepPermit) {
+        if let Err(error) = crate::orphans::sweep_orphans(&self.client, Some(permit)).await {
             tracing::warn!(%error, "orphan sweep failed");
         }
     }

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use logmerge_client::{Client, LockMode, Operation, run_in_background};
 use logmerge_format::{InodeNumber, InodeValue, KeyKind, KeyRange};
+use logmerge_rpc::messages::SweepPermit;
 use logmerge_runtime::HashSet;
 use parking_lot::RwLock;
 use tokio::sync::mpsc;
-use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::inode::Inode;
@@ -102,11 +102,11 @@ async fn reclaim_or_postpone(client: &Client, inode: InodeNumber) -> Cleanup {
     })
 }
 
-/// Returns `Break` if `deadline` passes before the deletion starts.
+/// Returns `Break` if `permit` has ended, since a fenced client may then have the file open.
 async fn reclaim_unless_open(
     client: &Client,
     inode: InodeNumber,
-    deadline: Instant,
+    permit: Option<SweepPermit>,
 ) -> Result<ControlFlow<()>> {
     // Asking first avoids revoking the lock of a client that is using the file.
     let mut is_open = client.check_open_elsewhere(inode).await?;
@@ -115,15 +115,22 @@ async fn reclaim_unless_open(
         lock_inode(client, inode).await?;
         is_open = client.check_open_elsewhere(inode).await?;
     }
-    let start_deletion = |operation: &mut Operation<'_>| match is_open {
-        _ if Instant::now() > deadline => Ok(None),
-        true => Ok(Some(Cleanup::None)),
-        false => reclaim_next_batch(operation, inode).map(Some),
+    let check_open = |operation: &mut Operation<'_>| -> Result<bool> {
+        operation.declare_internal();
+        let is_unlinked = Inode::find(operation, inode, LockMode::Exclusive)?
+            .is_some_and(|inode| inode.value.link_count == 0);
+        Ok(is_unlinked && operation.is_open_elsewhere(inode)?)
     };
-    let Some(cleanup) = client.run(start_deletion).await? else { return Ok(ControlFlow::Break(())) };
-    if let Cleanup::MoreChunks(_) = cleanup {
-        let _ = reclaim_inode(client, inode).await?;
+    if is_open || client.run(check_open).await? {
+        return Ok(ControlFlow::Continue(()));
     }
+    // Nobody can open a closed file without a name, so it stays closed through any later fence.
+    if let Some(permit) = permit
+        && !client.check_sweep_permit(permit).await?
+    {
+        return Ok(ControlFlow::Break(()));
+    }
+    let _ = reclaim_inode(client, inode).await?;
     Ok(ControlFlow::Continue(()))
 }
 
@@ -136,12 +143,10 @@ pub(crate) async fn lock_inode(client: &Client, inode: InodeNumber) -> Result<()
     client.run(lock).await
 }
 
-/// Returns `Break` if the sweep has ended early, because one orphan took half a lease. A client may have been fenced meanwhile, whose
-/// open files then count as closed, and the leader decides when to sweep again.
-pub(crate) async fn sweep_orphans(client: &Client) -> Result<ControlFlow<()>> {
+/// Ends early if `permit` has ended. The leader then decides when to sweep again.
+pub(crate) async fn sweep_orphans(client: &Client, permit: Option<SweepPermit>) -> Result<()> {
     let mut range = KeyRange::for_kind(InodeNumber::ORPHAN_LIST, KeyKind::Orphan);
-    let (mut result, timeout) = (Ok(()), client.transport().environment().settings.lease / 2);
-    let mut deadline = Instant::now() + timeout;
+    let mut result = Ok(());
     loop {
         let items = client.scan_committed(range.clone(), SWEEP_BATCH_COUNT).await?;
         for (key, _) in &items {
@@ -150,15 +155,14 @@ pub(crate) async fn sweep_orphans(client: &Client) -> Result<ControlFlow<()>> {
                 key.parse_fields().and_then(|key| key.parse_numeric_suffix()).map(InodeNumber)
             {
                 // One unreadable orphan must not keep the later ones from being deleted.
-                match reclaim_unless_open(client, inode, deadline).await {
-                    Ok(ControlFlow::Break(())) => return result.map(ControlFlow::Break),
+                match reclaim_unless_open(client, inode, permit).await {
+                    Ok(ControlFlow::Break(())) => return result,
                     other => result = result.and(other.map(drop)),
                 }
-                deadline = Instant::now() + timeout;
             }
         }
         if items.len() < SWEEP_BATCH_COUNT {
-            return result.map(ControlFlow::Continue);
+            return result;
         }
     }
 }

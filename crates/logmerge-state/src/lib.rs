@@ -13,6 +13,7 @@ mod clients;
 mod digest;
 mod ledger;
 mod limits;
+mod lock_history;
 mod log_index;
 mod placement;
 mod recovery;
@@ -39,6 +40,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
 pub use self::limits::{CutLimit, Limits};
+pub use self::lock_history::{LockGrant, LockHistory, LockHistoryCommand};
 use self::placement::{FailureDomains, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
 pub use self::placement::{PlacementPlanner, ReconciledEpochs};
@@ -139,6 +141,8 @@ pub enum Command {
     EvictAllClients,
     /// Clears `needs_block_verification`. Output: `Done`.
     FinishBlockVerification,
+    /// Output: `Done`.
+    LockHistory(LockHistoryCommand),
 }
 
 impl Command {
@@ -189,6 +193,7 @@ pub struct ClusterState {
     digests: digest::Digests,
     /// A store may have missed a restore under format version 1 or 2, and hold wrong blocks under live ids.
     pub needs_block_verification: bool,
+    pub lock_history: LockHistory,
 }
 
 impl StateMachine for ClusterState {
@@ -303,6 +308,7 @@ impl ClusterState {
             Command::CheckDigest(digest) => self.digests.check_digest(self.applied_index, digest),
             Command::EvictClient(client_id) => self.evict_client(client_id),
             Command::EvictAllClients => self.evict_all_clients(),
+            Command::LockHistory(command) => self.lock_history.apply_command(self.applied_index, command),
             Command::FinishBlockVerification => self.needs_block_verification = false,
         }
         Ok(Output::Done)

@@ -29,6 +29,8 @@ impl ClusterState {
         let previous_floor = std::mem::replace(&mut self.id_floor, id_floor);
 
         self.evict_all_clients();
+        // The lost states may have recorded further grants.
+        self.lock_history = Default::default();
         let client_ids: Vec<ClientId> = self.get_clients().map(|(client_id, _)| client_id).collect();
         for client_id in client_ids {
             self.fence_client(client_id);

@@ -13,13 +13,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
 use logmerge_rpc::Transport;
-use logmerge_rpc::messages::{ClientLockMessage, ClientMessage, LockMode, MAX_REPORTED_REFUSALS, Refusal};
+use logmerge_rpc::messages::{
+    ClientLockMessage, ClientMessage, LockMode, MAX_REPORTED_REFUSALS, Refusal, SweepPermit,
+};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::keys::get_required_range;
 use crate::operations::loader::ReadRetries;
 use crate::operations::runner::Runner;
+use crate::session::PendingRequest;
 use crate::shared::Shared;
 use crate::state::Lifecycle;
 use crate::{ClientError, ClientListener, Operation};
@@ -182,6 +185,13 @@ impl Client {
     /// so only [`Operation::is_open_elsewhere`] can prove that the inode is closed.
     pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
         self.shared.check_open_elsewhere(inode).await
+    }
+
+    /// Whether no client has been fenced since the leader issued `permit`. An inode that was found closed before this call was
+    /// then really closed.
+    pub async fn check_sweep_permit(&self, permit: SweepPermit) -> Result<bool, ClientError> {
+        let create_message = |request_id| ClientMessage::CheckSweepPermit { request_id, permit };
+        self.shared.call_leader(PendingRequest::SweepPermit, create_message).await
     }
 
     /// Reads `key` under its lock if this client holds that, and otherwise its committed value. So it revokes no lock, and can

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::{FutureExt, StreamExt, stream};
+use futures::{StreamExt, stream};
 use tokio::sync::mpsc;
 
 use crate::inode_uses::{EventCompletion, QueuedEvent};
@@ -37,11 +37,10 @@ pub(crate) async fn run_invalidations(shared: Arc<Shared>, mut queue: mpsc::Unbo
 pub(crate) async fn run_orphan_sweeps(shared: Arc<Shared>) {
     loop {
         shared.signals.sweep_requested.notified().await;
-        if let Some(listener) = shared.get_listener() {
-            crate::run_in_background(listener.sweep_orphans()).await;
+        let permit = shared.state.lock().process.sweep_permit.take();
+        if let Some((listener, permit)) = shared.get_listener().zip(permit) {
+            crate::run_in_background(listener.sweep_orphans(permit)).await;
         }
-        // A request that arrived meanwhile may precede a fence, after which the leader pauses the sweeps.
-        shared.signals.sweep_requested.notified().now_or_never();
     }
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use logmerge_format::Sequence;
-use logmerge_rpc::messages::{RaftPosition, Refusal, WitnessRecord};
+use logmerge_rpc::messages::{RaftPosition, Refusal, SweepPermit, WitnessRecord};
 
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
@@ -34,6 +34,8 @@ pub(crate) struct ProcessState {
     pub lost_lock_uids: BTreeSet<u32>,
     /// As last reported to the leader.
     pub refusals: Vec<Refusal>,
+    /// Of the latest request for a sweep that has not started.
+    pub sweep_permit: Option<SweepPermit>,
     pub replay_gate: ReplayGate,
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,

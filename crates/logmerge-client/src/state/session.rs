@@ -141,9 +141,15 @@ impl State {
             }
             ServerMessage::Credit { kind, result } => self.credit.apply_reply(kind, result),
             ServerMessage::RevokeCredit => self.return_all_credit(),
-            // The request may have been delayed past a fence of other clients, after which the leader pauses the sweeps.
-            ServerMessage::SweepOrphans if self.get_monotonic_time() >= self.process.lease.expiry() => {}
-            ServerMessage::SweepOrphans => self.signals.sweep_requested.notify_one(),
+            ServerMessage::SweepOrphans(permit) => {
+                self.process.sweep_permit = Some(permit);
+                self.signals.sweep_requested.notify_one()
+            }
+            ServerMessage::SweepPermitChecked { request_id, is_valid } => {
+                if let Some(PendingRequest::SweepPermit(reply)) = self.remove_request(request_id) {
+                    reply.send(is_valid).ok();
+                }
+            }
 
             ServerMessage::ShardMap(map) => self.set_shard_map(map),
             ServerMessage::CheckHost(host_id) => self.shards.ping_host(host_id),

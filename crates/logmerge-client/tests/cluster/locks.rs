@@ -46,7 +46,7 @@ impl ClientListener for RecordingListener {
         self.lost_advisory_locks.lock().extend(lost_advisory_locks);
     }
 
-    async fn sweep_orphans(&self) {}
+    async fn sweep_orphans(&self, _: logmerge_rpc::messages::SweepPermit) {}
 }
 
 pub async fn map_inode(client: &Client, inode: InodeNumber) -> Arc<RecordingListener> {

@@ -20,7 +20,7 @@ impl ClientListener for PanickingListener {
 
     fn handle_fence(&self) {}
 
-    async fn sweep_orphans(&self) {}
+    async fn sweep_orphans(&self, _: logmerge_rpc::messages::SweepPermit) {}
 }
 
 /// `inject_panic` gets the client that is to fail, another client, and an inode with an uncommitted change by the first.

@@ -75,3 +75,29 @@ async fn write_gets_the_space_of_a_dead_clients_orphan() {
     sleep(lease * 2).await;
     create_orphan(&writer, FILE_MIB).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn sweep_that_started_before_a_fence_spares_the_open_files_of_the_fenced_client() {
+    let (cluster, [sweeper, client, waiter]) = start_cluster().await;
+    let lease = cluster.config().settings.lease;
+    // Each of these takes the sweep a round trip, and they precede the last orphan.
+    let mut earlier_files = Vec::new();
+    for _ in 0..400 {
+        earlier_files.push(client.create_unnamed(ROOT, 0o600).await.unwrap().0);
+    }
+    let file = create_orphan(&client, 1).await;
+    let mut pins = Vec::new();
+    for earlier_file in earlier_files {
+        pins.push(waiter.pin_inode(earlier_file.inode()).await.unwrap());
+    }
+    client.write("held", "").await.unwrap();
+    cluster.network().set_latency(lease / 400..=lease / 400);
+    sleep(lease).await;
+    cluster.network().isolate_host("client-1");
+    assert_eq!(get_errno(waiter.metadata("held").await.and(waiter.metadata("absent").await)), libc::ENOENT);
+    sleep(lease * 5).await;
+    sweeper.commit().await.unwrap();
+    cluster.network().heal_partitions();
+    assert_eq!(file.read_at(0, 1).await.unwrap(), [1].as_slice());
+    assert_eq!(client.fence_count(), 1);
+}

@@ -173,7 +173,7 @@ async fn lock_that_was_reported_as_free_is_lost_until_its_file_is_closed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn new_leader_refuses_the_reclaim_of_a_lock() {
+async fn new_leader_refuses_the_reclaim_of_a_lock_that_was_taken() {
     let (cluster, [client, other]) = start_cluster().await;
     let lock = create_lock(1, 0, true);
     let [_file, remote] = lock_file(&client, &other, &[lock]).await;
@@ -185,6 +185,38 @@ async fn new_leader_refuses_the_reclaim_of_a_lock() {
     };
     run_during_fence(&cluster, &client, lock_and_fail_over).await;
     assert_eq!(client.list_refusals(), [LOST_LOCK]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn failover_before_or_after_a_fence_ends_only_the_locks_that_were_taken() {
+    for is_fenced_first in [true, false] {
+        let (cluster, [client, other]) = start_cluster().await;
+        let [early, late, intact] = [0, 20, 40].map(|first_byte| create_lock(1, first_byte, true));
+        let [file, remote] = lock_file(&client, &other, &[early, late, intact]).await;
+        let lock_and_unlock = async |lock| {
+            remote.lock(lock, std::future::pending()).await.unwrap();
+            remote.unlock_all().await.unwrap();
+        };
+        let fail_over = async || cluster.restart_node(cluster.wait_for_leader().await).await;
+        cluster.network().isolate_host("client-0");
+        if !is_fenced_first {
+            fail_over().await;
+        }
+        lock_and_unlock(early).await;
+        fail_over().await;
+        lock_and_unlock(late).await;
+        lock_and_unlock(create_lock(1, 60, true)).await;
+        fail_over().await;
+        run_during_fence(&cluster, &client, async {}).await;
+
+        let is_held = async |lock| remote.test_lock(lock).await.unwrap().is_some();
+        assert_eq!([is_held(early).await, is_held(late).await, is_held(intact).await], [false, false, true]);
+        for lost in [early, late] {
+            assert_eq!(client.list_refusals(), [LOST_LOCK], "is_fenced_first={is_fenced_first}");
+            assert_eq!(get_errno(file.unlock(lost).await), libc::EIO);
+        }
+        assert_eq!(client.list_refusals(), []);
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -267,6 +267,25 @@ async fn journal_is_recreated_only_if_nobody_has_had_its_lock() {
 
 /// A replay could otherwise change the file inside the next holder's critical section.
 #[tokio::test(start_paused = true)]
+async fn change_under_a_file_lock_outlasts_a_failover_between_the_fence_and_the_rejoin() {
+    let fixture @ Fixture { cluster, local, .. } = &Fixture::start(&[("database", "old")]).await;
+    let database = local.open_path("database").await.unwrap();
+    let lock = FileLock {
+        owner: LockOwner::Posix(1),
+        process_id: 1,
+        first_byte: 0,
+        last_byte: 9,
+        is_exclusive: true,
+    };
+    assert!(database.try_lock(lock).await.unwrap());
+    database.write_at(0, b"new").await.unwrap();
+    fixture.fence_local().await;
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    assert_eq!(fixture.rejoin().await, []);
+    assert_eq!(fixture.read_remote("database").await.unwrap(), "new");
+}
+
+#[tokio::test(start_paused = true)]
 async fn change_under_a_file_lock_is_committed_before_the_unlock() {
     for is_downgrade in [false, true] {
         let fixture @ Fixture { local, .. } = &Fixture::start(&[("counter", "0")]).await;

@@ -50,6 +50,14 @@ pub struct StoreStall {
     pub duration: Duration,
 }
 
+/// Lets a client delete the orphans that it finds closed. It is valid until the next fence or change of the leader, after which
+/// a fenced client's open files count as closed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SweepPermit {
+    pub leader_nonce: u64,
+    pub fence_count: u64,
+}
+
 /// What a client holds at the leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionReport {
@@ -115,6 +123,10 @@ pub enum ClientMessage {
     /// Replaces the `refusals` of the report. It only affects the status.
     SetRefusals(Vec<Refusal>),
     Advisory(ClientAdvisoryMessage),
+    CheckSweepPermit {
+        request_id: RequestId,
+        permit: SweepPermit,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -187,8 +199,12 @@ pub enum ServerMessage {
     /// Asks the client to commit and to return all its credit.
     RevokeCredit,
     /// Asks this client to delete the orphans that nobody has open.
-    SweepOrphans,
+    SweepOrphans(SweepPermit),
     Advisory(ServerAdvisoryMessage),
+    SweepPermitChecked {
+        request_id: RequestId,
+        is_valid: bool,
+    },
 }
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));

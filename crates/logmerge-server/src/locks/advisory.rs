@@ -11,6 +11,7 @@ use logmerge_format::{ClientId, InodeNumber};
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, AdvisoryLockSet, RequestId, ServerAdvisoryMessage,
 };
+use logmerge_state::{LockGrant, LockHistory, LockHistoryCommand};
 
 use super::fenced_locks::{FencedLocks, Reclaim, Successor};
 
@@ -52,6 +53,8 @@ pub(crate) struct AdvisoryTable {
     fenced_locks: FencedLocks,
     confirmations: BTreeMap<u64, PendingConfirmation>,
     last_confirmation_id: u64,
+    /// The requests that wait until the history has their grant.
+    unrecorded_requests: Vec<AdvisoryRequest>,
     messages: Vec<(ClientId, ServerAdvisoryMessage)>,
 }
 
@@ -63,6 +66,13 @@ impl AdvisoryTable {
 
     fn evaluate_request(&mut self, mut pending: PendingConfirmation) -> Option<ClientId> {
         let AdvisoryRequest { client_id, request_id, action, lock, confirms_conflict } = pending.request;
+        if action != AdvisoryAction::Unlock
+            && self.fenced_locks.needs_record(lock)
+            && self.find_conflict(client_id, lock).is_none()
+        {
+            self.unrecorded_requests.push(pending.request);
+            return None;
+        }
         let (holder_id, conflict) = self.apply_action(client_id, action, lock).unzip();
         if let Some(holder_id) = holder_id.filter(|id| confirms_conflict && !pending.holder_ids.contains(id))
         {
@@ -94,10 +104,36 @@ impl AdvisoryTable {
         lock: AdvisoryLock,
         retained: &[AdvisoryLock],
     ) {
-        self.confirmations.retain(|_, pending| {
-            (pending.request.client_id, pending.request.request_id) != (client_id, request_id)
-        });
+        self.remove_requests(|request| (request.client_id, request.request_id) == (client_id, request_id));
         self.update_locks(client_id, lock.inode, |held| held.replace_range(lock, retained));
+    }
+
+    fn remove_requests(&mut self, is_removed: impl Fn(&AdvisoryRequest) -> bool) {
+        self.confirmations.retain(|_, pending| !is_removed(&pending.request));
+        self.unrecorded_requests.retain(|request| !is_removed(request));
+    }
+
+    /// Returns the requests that have waited for the history, which the caller must handle again.
+    pub fn set_history(&mut self, history: LockHistory) -> Vec<AdvisoryRequest> {
+        self.fenced_locks.set_history(history);
+        std::mem::take(&mut self.unrecorded_requests)
+    }
+
+    /// Call it when the process of `client_id` is known to have a later registration, or to have kept this one.
+    pub fn end_reclaims(&mut self, client_id: ClientId) {
+        self.fenced_locks.mark_obsolete(client_id);
+    }
+
+    pub fn needs_history_update(&self) -> bool {
+        !self.unrecorded_requests.is_empty() || self.fenced_locks.iter_obsolete_clients().next().is_some()
+    }
+
+    /// The commands that the caller must apply before it calls [`Self::set_history`].
+    pub fn list_history_commands(&self) -> Vec<LockHistoryCommand> {
+        let grants =
+            BTreeSet::from_iter(self.unrecorded_requests.iter().map(|request| LockGrant::from(request.lock)));
+        let removals = self.fenced_locks.iter_obsolete_clients().map(LockHistoryCommand::ForgetClient);
+        removals.chain(grants.into_iter().map(LockHistoryCommand::RecordGrant)).collect()
     }
 
     /// Call it in each tick. Returns the holders that a request waits for, each with the start of its deadline.
@@ -117,7 +153,8 @@ impl AdvisoryTable {
     }
 
     pub fn count_client_requests(&self, client_id: ClientId) -> usize {
-        self.confirmations.values().filter(|pending| pending.request.client_id == client_id).count()
+        let requests = self.confirmations.values().map(|pending| &pending.request);
+        requests.chain(&self.unrecorded_requests).filter(|request| request.client_id == client_id).count()
     }
 
     /// Applies `action`, or returns a conflicting lock and its client.
@@ -127,15 +164,14 @@ impl AdvisoryTable {
         action: AdvisoryAction,
         lock: AdvisoryLock,
     ) -> Option<(ClientId, AdvisoryLock)> {
-        if action != AdvisoryAction::Unlock {
-            if let Some(conflict) = self.find_conflict(client_id, lock) {
-                if action == AdvisoryAction::Lock {
-                    self.inodes.entry(lock.inode).or_default().watchers.insert(client_id);
-                    self.client_inodes.insert((client_id, lock.inode));
-                }
-                return Some(conflict);
+        if action != AdvisoryAction::Unlock
+            && let Some(conflict) = self.find_conflict(client_id, lock)
+        {
+            if action == AdvisoryAction::Lock {
+                self.inodes.entry(lock.inode).or_default().watchers.insert(client_id);
+                self.client_inodes.insert((client_id, lock.inode));
             }
-            self.fenced_locks.break_conflicting_locks(lock);
+            return Some(conflict);
         }
         self.update_locks(client_id, lock.inode, |held| held.apply_action(action, lock));
         None
@@ -152,12 +188,17 @@ impl AdvisoryTable {
         self.client_inodes.range(keys).map(|(_, inode)| *inode).collect()
     }
 
-    /// Frees the locks of a fenced client, and keeps a copy for [`Self::reclaim_locks`].
-    pub fn fence_client(&mut self, client_id: ClientId) {
+    pub fn has_locks(&self, client_id: ClientId) -> bool {
+        let is_held =
+            |inode| self.inodes.get(&inode).is_some_and(|locks| locks.held.contains_key(&client_id));
+        self.list_client_inodes(client_id).into_iter().any(is_held)
+    }
+
+    /// Call it before the removal of a fenced client that has reported its locks.
+    pub fn copy_fenced_locks(&mut self, client_id: ClientId) {
         let copy_locks = |inode| Some((inode, self.inodes.get(&inode)?.held.get(&client_id)?.clone()));
         let locks = self.list_client_inodes(client_id).into_iter().filter_map(copy_locks).collect();
-        self.fenced_locks.add_client(client_id, locks);
-        self.replace_client(client_id, &[]);
+        self.fenced_locks.add_copy(client_id, locks);
     }
 
     /// Grants those of `locks` that `fenced_id` held and that are not broken. Returns the others.
@@ -194,7 +235,7 @@ impl AdvisoryTable {
                 locks.iter().for_each(|lock| held.apply_action(AdvisoryAction::Lock, *lock))
             });
         }
-        self.confirmations.retain(|_, pending| pending.request.client_id != client_id);
+        self.remove_requests(|request| request.client_id == client_id);
         let unanswered =
             Vec::from_iter(self.confirmations.extract_if(.., |_, pending| pending.waits_for(client_id)));
         for (_, mut pending) in unanswered {

@@ -22,11 +22,11 @@ use logmerge_format::{ClientId, StoreId};
 use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ClientRefusal, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS,
-    ServerMessage, StorePartition,
+    ServerMessage, StorePartition, SweepPermit,
 };
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
-use logmerge_state::{ClusterState, Command, Output};
+use logmerge_state::{ClusterState, Command, LockHistoryCommand, Output};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -51,6 +51,7 @@ struct Context {
     witnesses: Arc<Witnesses>,
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
+    lock_history_update_needed: Notify,
     /// Held for writing while no client may register.
     registration_lock: tokio::sync::RwLock<()>,
     /// Each stream holds a clone.
@@ -73,6 +74,9 @@ impl Context {
         let mut state = self.state.lock();
         let output = update(&mut state);
         state.dispatch_messages();
+        if state.advisory.needs_history_update() {
+            self.lock_history_update_needed.notify_one();
+        }
         output
     }
 
@@ -135,6 +139,34 @@ impl Context {
         Ok(())
     }
 
+    /// Fences a client whose process may rejoin, and then reclaim its advisory locks.
+    async fn fence_expired_client(&self, client_id: ClientId) -> Result<(), NotLeader> {
+        if self.state.lock().may_hold_advisory_locks(client_id) {
+            self.update_lock_history(vec![LockHistoryCommand::TrackClient(client_id)]).await?;
+        }
+        self.fence_client(client_id).await
+    }
+
+    async fn update_lock_history(&self, commands: Vec<LockHistoryCommand>) -> Result<(), NotLeader> {
+        let outputs =
+            commands.into_iter().map(|command| self.leadership.propose(Command::LockHistory(command)));
+        futures::future::try_join_all(outputs).await?;
+        let history = self.leadership.read_async(|state| state.lock_history.clone()).await;
+        self.update_state(|state| state.set_lock_history(history));
+        Ok(())
+    }
+
+    /// Returns when this leadership has ended.
+    async fn maintain_lock_history(&self) {
+        loop {
+            self.lock_history_update_needed.notified().await;
+            let commands = self.state.lock().advisory.list_history_commands();
+            if self.update_lock_history(commands).await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// Returns the clients whose fence is due.
     fn run_tick(&self, merge_request: &Notify) -> Vec<ClientId> {
         for lease in
@@ -184,7 +216,7 @@ impl Context {
             }
             for client_id in self.run_tick(&merge_request) {
                 tracing::warn!(client_id = client_id.0, "fencing a client whose lease expired");
-                fences.push(self.fence_client(client_id));
+                fences.push(self.fence_expired_client(client_id));
             }
         }
     }
@@ -207,13 +239,17 @@ impl SessionService {
         let environment = server.transport.environment().clone();
         let registered: BTreeMap<_, _> = leadership.read(|state| state.get_client_leases().collect());
         let now = environment.clock.get_monotonic_time();
-        let state = SoftState::new(&environment.settings, registered.keys().copied().collect(), now);
+        let permit = SweepPermit { leader_nonce: environment.random.generate_u64(), fence_count: 0 };
+        let mut state =
+            SoftState::new(&environment.settings, registered.keys().copied().collect(), permit, now);
+        state.set_lock_history(leadership.read(|state| state.lock_history.clone()));
         let context = Arc::new(Context {
             state: Mutex::new(state),
             cluster_state: server.state.clone(),
             shards,
             witnesses,
             leases: Mutex::default(),
+            lock_history_update_needed: Notify::new(),
             registration_lock: tokio::sync::RwLock::default(),
             stream_counter: Arc::default(),
             relay_policy: RelayPolicy::default(),
@@ -241,6 +277,7 @@ impl SessionService {
             let Context { relay_policy, environment, .. } = &*timer_context;
             futures::join!(
                 timer_context.run_timers(merge_request),
+                timer_context.maintain_lock_history(),
                 relay_policy.measure_rate(&environment.settings)
             );
         });

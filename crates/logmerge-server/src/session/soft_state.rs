@@ -10,9 +10,10 @@ use std::time::Duration;
 use logmerge_format::{ClientId, StoreId, TreeId};
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientRefusal, FenceRecord,
-    MAX_CLIENT_REFUSALS, Refusal, ServerMessage, SessionReport, ShardMap, StoreStall,
+    MAX_CLIENT_REFUSALS, Refusal, ServerMessage, SessionReport, ShardMap, StoreStall, SweepPermit,
 };
 use logmerge_runtime::{HashMap, Settings};
+use logmerge_state::LockHistory;
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
@@ -116,22 +117,27 @@ pub(super) struct SoftState {
     clients: BTreeMap<ClientId, ClientState>,
     /// Clients that may hold advisory locks unknown to this leader.
     unreported_ids: BTreeSet<ClientId>,
-    advisory: AdvisoryTable,
+    pub advisory: AdvisoryTable,
     pub admission: Admission,
     pub store_partitions: StorePartitions,
     announced_tree_id: TreeId,
     advanced_at: Duration,
     /// When a placement group was last unwritable.
     store_outage_time: Duration,
-    sweeps: SweepSchedule,
+    pub sweeps: SweepSchedule,
 }
 
 impl SoftState {
     /// The caller adds each client of `registered`.
-    pub fn new(settings: &Settings, registered: BTreeSet<ClientId>, now: Duration) -> Self {
+    pub fn new(
+        settings: &Settings,
+        registered: BTreeSet<ClientId>,
+        first_permit: SweepPermit,
+        now: Duration,
+    ) -> Self {
         let mut admission = Admission::new(settings.clone());
         admission.unreported_client_count = registered.len() as u64;
-        let mut sweeps = SweepSchedule::new(settings.lease, now);
+        let mut sweeps = SweepSchedule::new(settings.lease, first_permit, now);
         if !registered.is_empty() {
             sweeps.record_failover(now);
         }
@@ -175,10 +181,23 @@ impl SoftState {
         if let Some(client) = self.clients.remove(&client_id) {
             client.send_message(ServerMessage::Fenced(record));
         }
-        self.advisory.fence_client(client_id);
+        if !self.unreported_ids.contains(&client_id) {
+            self.advisory.copy_fenced_locks(client_id);
+        }
+        self.advisory.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
         self.store_partitions.remove_client(client_id);
         self.mark_reported(client_id);
+    }
+
+    pub fn may_hold_advisory_locks(&self, client_id: ClientId) -> bool {
+        self.unreported_ids.contains(&client_id) || self.advisory.has_locks(client_id)
+    }
+
+    pub fn set_lock_history(&mut self, history: LockHistory) {
+        for request in self.advisory.set_history(history) {
+            self.apply_advisory_request(request);
+        }
     }
 
     fn get_client(&mut self, stream: StreamId) -> Result<&mut ClientState, StreamError> {
@@ -395,7 +414,7 @@ impl SoftState {
         if self.admission.is_short_of_space {
             self.sweeps.end_pauses();
         }
-        // A sweep that starts now could get a lock through that client's fence without the long wait that would end it.
+        // A sweep that starts now could wait for that client, whose fence would then end its permit.
         let is_silent = |client: &ClientState| {
             let lease = client.lease.lock();
             lease.get_age(now) > lease.duration / 2
@@ -493,7 +512,7 @@ impl SoftState {
             client.is_connected() && lease.get_age(now) <= lease.duration / 4
         };
         if let Some((client_id, client)) = clients.find(|(_, client)| is_responsive(client)) {
-            client.send_message(ServerMessage::SweepOrphans);
+            client.send_message(ServerMessage::SweepOrphans(self.sweeps.permit()));
             self.sweeps.record_sweep(*client_id, now);
         }
     }

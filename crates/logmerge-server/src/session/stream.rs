@@ -35,6 +35,7 @@ pub(super) async fn serve_stream(
         id,
         last_route: None,
         confirmed_transaction: 0,
+        reclaiming_ids: Vec::new(),
         replies: FuturesUnordered::new(),
     };
     let Err(error) = tokio::select! {
@@ -92,6 +93,8 @@ struct Stream<'a> {
     last_route: Option<ServerMessage>,
     /// The client waits for the outcome of no transaction up to this number.
     confirmed_transaction: u64,
+    /// The ids of this process that can reclaim locks until a renewal shows that it has received `Opened`.
+    reclaiming_ids: Vec<ClientId>,
     /// Replies that wait for Raft.
     replies: FuturesUnordered<BoxFuture<'a, Result<ServerMessage, StreamError>>>,
 }
@@ -144,6 +147,7 @@ impl<'a> Stream<'a> {
             };
         let position = context.witnesses.create_record().await?;
         self.id = StreamId { client_id, stream_number };
+        self.reclaiming_ids = report.fenced_client_id.into_iter().chain([client_id]).collect();
         self.confirmed_transaction = match report.first_pending_transaction {
             Some(transaction_number) => transaction_number.saturating_sub(1),
             None => {
@@ -268,6 +272,9 @@ impl<'a> Stream<'a> {
                     return Err(StreamError::Superseded);
                 }
                 if lease.lock().try_renew(context.get_time()) {
+                    for client_id in self.reclaiming_ids.drain(..) {
+                        context.update_state(|state| state.advisory.end_reclaims(client_id));
+                    }
                     let confirmation = async move {
                         context.leadership.confirm_leadership().await?;
                         let leader_time = context.reference_clock.get_wall_time();
@@ -317,6 +324,13 @@ impl<'a> Stream<'a> {
                     }
                     output => Err(output),
                 });
+            }
+            ClientMessage::CheckSweepPermit { request_id, permit } => {
+                self.replies.push(Box::pin(async move {
+                    context.leadership.confirm_leadership().await?;
+                    let is_valid = context.state.lock().sweeps.permit() == permit;
+                    Ok(ServerMessage::SweepPermitChecked { request_id, is_valid })
+                }));
             }
             ClientMessage::HostUnreachable(host_id) => {
                 // Other clients may not have detected the fault yet, and the next host may be unreachable too.

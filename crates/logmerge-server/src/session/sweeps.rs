@@ -1,12 +1,13 @@
 //! When the leader asks for a sweep of the orphans.
 //!
 //! A fenced client's open files count as closed until it has rejoined. So sweeps pause for as long as it could have stayed silent
-//! without a fence.
+//! without a fence. A sweep that is already running loses its [`SweepPermit`] before the fence is proposed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use logmerge_format::ClientId;
+use logmerge_rpc::messages::SweepPermit;
 
 use super::lease::SILENT_LEASE_LIMIT;
 
@@ -17,6 +18,7 @@ const FAILOVER_PAUSE_LEASES: u32 = 3;
 
 pub(super) struct SweepSchedule {
     lease_duration: Duration,
+    permit: SweepPermit,
     last_sweeper_id: ClientId,
     last_sweep_time: Duration,
     /// The end of the pause for each fenced client.
@@ -24,9 +26,11 @@ pub(super) struct SweepSchedule {
 }
 
 impl SweepSchedule {
-    pub fn new(lease_duration: Duration, now: Duration) -> Self {
+    /// `permit` differs from those of every other leader.
+    pub fn new(lease_duration: Duration, permit: SweepPermit, now: Duration) -> Self {
         Self {
             lease_duration,
+            permit,
             last_sweeper_id: ClientId::default(),
             last_sweep_time: now,
             pauses: BTreeMap::new(),
@@ -38,7 +42,12 @@ impl SweepSchedule {
         self.pauses.insert(ClientId::default(), now + self.lease_duration * FAILOVER_PAUSE_LEASES);
     }
 
+    pub fn permit(&self) -> SweepPermit {
+        self.permit
+    }
+
     pub fn record_fence(&mut self, client_id: ClientId, last_renewal_time: Duration) {
+        self.permit.fence_count += 1;
         self.pauses.insert(client_id, last_renewal_time + self.lease_duration * SILENT_LEASE_LIMIT);
     }
 
