@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use logmerge_runtime::ByteSize;
 use serde::Serialize;
@@ -10,11 +10,11 @@ use serde::Serialize;
 use crate::args::{BenchArgs, Parameters, WorkloadKind};
 use crate::backlog::drain::LoadedDrainReport;
 use crate::context::Run;
-use crate::generator::Phase;
+
 use crate::monitor::ClusterReport;
 use crate::network::{LostHost, RunRecord};
 use crate::statistics::{CheckResults, Failures, Latencies, Operation, Statistics};
-use crate::time_series::IntervalSummary;
+use crate::time_series::{IntervalSummary, convert_to_unix_seconds};
 
 const MIN_STEADY_DELETE_RATIO: f64 = 0.95;
 const MAX_BACKLOG_ROWS: usize = 15;
@@ -57,9 +57,26 @@ pub(crate) struct Throughput {
 
 #[derive(Debug, Serialize)]
 pub(crate) struct PhaseTime {
-    #[serde(flatten)]
-    pub phase: Phase,
+    pub name: String,
+    pub start_unix_seconds: f64,
     pub seconds: f64,
+    /// From the start of the phase until each host, by index, had finished it.
+    pub host_seconds: BTreeMap<u32, f64>,
+}
+
+impl PhaseTime {
+    /// Call when the barrier that ends the phase has been released.
+    pub fn new(name: String, start: Instant, record: &RunRecord) -> Self {
+        let arrivals = record.arrival_times.iter();
+        Self {
+            name,
+            start_unix_seconds: convert_to_unix_seconds(start),
+            seconds: start.elapsed().as_secs_f64(),
+            host_seconds: arrivals
+                .map(|(&index, time)| (index, time.duration_since(start).as_secs_f64()))
+                .collect(),
+        }
+    }
 }
 
 #[derive(Debug, Serialize)]
@@ -148,7 +165,7 @@ impl Report {
 }
 
 /// The name of an enum variant in the JSON report.
-fn format_name(variant: impl Serialize) -> String {
+pub(crate) fn format_name(variant: impl Serialize) -> String {
     serde_json::json!(variant).as_str().unwrap_or_default().to_owned()
 }
 

@@ -16,7 +16,7 @@ use crate::generator::{Event, Generator, Phase};
 use crate::monitor::Monitor;
 use crate::network::Network;
 use crate::progress::print_progress;
-use crate::report::{PhaseTime, Report};
+use crate::report::{PhaseTime, Report, format_name};
 use crate::statistics::{CheckResults, Statistics};
 use crate::time_series::convert_to_unix_seconds;
 use crate::workloads::{Append, CLIENTS_PER_OBSERVER, Churn, Observer, Pipeline, SharedDirectory, Workload};
@@ -141,7 +141,11 @@ impl Host {
             Ok(self.measurements.take_progress())
         };
         Self::gather_statistics(&self.network, &mut self.checks, local).await?;
-        self.phase_times.push(PhaseTime { phase, seconds: start.elapsed().as_secs_f64() });
+        self.phase_times.push(PhaseTime::new(
+            format_name(&serde_json::json!(phase)["name"]),
+            start,
+            &self.network.record.lock(),
+        ));
         Ok(())
     }
 

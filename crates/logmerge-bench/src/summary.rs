@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use crate::args::WorkloadKind;
 use crate::network::LostHost;
-use crate::report::{summarize_latencies, write_checks, write_latencies, write_lost_hosts};
+use crate::report::{PhaseTime, summarize_latencies, write_checks, write_latencies, write_lost_hosts};
 use crate::statistics::Statistics;
 
 #[derive(Debug)]
@@ -17,13 +17,20 @@ pub(crate) struct Summary {
     pub directory: String,
     pub statistics: Statistics,
     pub lost_hosts: Vec<LostHost>,
+    pub phases: Vec<PhaseTime>,
     figures: Vec<(String, Value)>,
 }
 
 impl Summary {
     pub fn new(workload: WorkloadKind, directory: String) -> Self {
         let figures = vec![("workload".into(), json!(workload)), ("directory".into(), json!(directory))];
-        Self { directory, statistics: Statistics::default(), lost_hosts: Vec::new(), figures }
+        Self {
+            directory,
+            statistics: Statistics::default(),
+            lost_hosts: Vec::new(),
+            phases: Vec::new(),
+            figures,
+        }
     }
 
     pub fn has_failures(&self) -> bool {
@@ -57,6 +64,7 @@ impl Serialize for Summary {
             ("wrong_answers".to_owned(), json!(checks.wrong_answers)),
             ("errors".to_owned(), json!(checks.errors)),
             ("lost_hosts".to_owned(), json!(self.lost_hosts)),
+            ("phases".to_owned(), json!(self.phases)),
             ("latencies".to_owned(), json!(summarize_latencies(&self.statistics))),
         ];
         serializer.collect_map(self.figures.iter().cloned().chain(details))

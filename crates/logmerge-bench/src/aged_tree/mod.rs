@@ -18,6 +18,7 @@ use crate::backend::Backend;
 use crate::checker::Checker;
 use crate::merge_control::MergeControl;
 use crate::network::Network;
+use crate::report::PhaseTime;
 use crate::statistics::{Operation, Statistics};
 use crate::summary::{Summary, create_progress_bar};
 
@@ -130,8 +131,11 @@ impl<B: Backend> TreeHost<B> {
         self.run_step(Step::CreateRoot).await?;
         let (start, file_count) = (Instant::now(), self.tree.count_files());
         self.progress_bar.set_length(file_count);
-        self.run_step(Step::CreateBatches).await?;
-        self.run_step(Step::Commit).await?;
+        for (name, step) in [("create_files", Step::CreateBatches), ("commit", Step::Commit)] {
+            let phase_start = Instant::now();
+            self.run_step(step).await?;
+            self.summary.phases.push(PhaseTime::new(name.into(), phase_start, &self.network.record.lock()));
+        }
         self.run_step(Step::WriteManifest).await?;
         if self.summary.has_failures() {
             return Ok(());

@@ -47,6 +47,8 @@ pub(crate) struct RunRecord {
     /// Hosts with an operation that has lasted for a whole progress interval.
     pub blocked_host_count: usize,
     pub uncommitted_changes: Failures,
+    /// When each host, by index, arrived at the last released barrier.
+    pub arrival_times: BTreeMap<u32, Instant>,
 }
 
 /// A host that has joined and is not lost.
@@ -57,7 +59,7 @@ struct Member {
     /// Counted in ticks, so that a pause of host 0 does not expire the other hosts.
     silent_tick_count: u32,
     blocked_since: Option<Instant>,
-    has_arrived: bool,
+    arrival_time: Option<Instant>,
     committed_units: u64,
     /// Changes of this host that others have missed since its last message.
     missing_changes: Failures,
@@ -161,7 +163,7 @@ impl Coordinator {
                     last_message_time: Instant::now(),
                     silent_tick_count: 0,
                     blocked_since: None,
-                    has_arrived: false,
+                    arrival_time: None,
                     committed_units: 0,
                     missing_changes: Failures::default(),
                 };
@@ -222,7 +224,7 @@ impl Coordinator {
                 self.add_statistics(*statistics);
             }
             Message::Arrive(statistics) => {
-                member.has_arrived = true;
+                member.arrival_time = Some(Instant::now());
                 member.committed_units += statistics.committed_units;
                 member.committed_units =
                     member.committed_units.saturating_sub(statistics.count_created_units());
@@ -247,15 +249,21 @@ impl Coordinator {
     }
 
     fn release_barrier(&mut self) {
-        if !self.members.values().all(|member| member.has_arrived && member.missing_changes.count == 0) {
+        if !self
+            .members
+            .values()
+            .all(|member| member.arrival_time.is_some() && member.missing_changes.count == 0)
+        {
             return;
         }
+        let arrivals =
+            self.members.iter_mut().filter_map(|(&index, member)| Some((index, member.arrival_time.take()?)));
+        self.record.lock().arrival_times = arrivals.collect();
         let shared = self.statistics.copy_shared_fields();
-        for (&host_index, member) in &mut self.members {
+        for (&host_index, member) in &self.members {
             let statistics =
                 if host_index == 0 { std::mem::take(&mut self.statistics) } else { shared.clone() };
             _ = member.sender.send(Message::Release(statistics.into()));
-            member.has_arrived = false;
         }
     }
 

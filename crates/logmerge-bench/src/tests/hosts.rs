@@ -52,6 +52,9 @@ async fn host_zero_merges_the_results_of_all_hosts() {
     assert_clean_run(report, &fixture.directory);
     assert_eq!((report.clients, count_operations(report, Operation::Commit)), (8, 8));
     assert_eq!(count_operations(report, Operation::FirstLookup), report.throughput.created_files);
+    let load = report.phases.iter().find(|phase| phase.name == "generate_load").unwrap();
+    assert!(load.host_seconds.keys().copied().eq(0..8));
+    assert!(load.host_seconds.values().all(|seconds| (0.5..=load.seconds).contains(seconds)), "{load:?}");
 }
 
 #[tokio::test]
