@@ -128,6 +128,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [six-hundred-machines](six-hundred-machines.md) | Long runs on 600 mounts | 40,500 files/s, with the leader near its limit | Record |
 | [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Record |
 | [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Record |
+| [time-at-full-size](time-at-full-size.md) | Show where the time goes on 600 mounts over 2 billion items | One table for each large change | Record |
 | [cost-of-fixes](cost-of-fixes.md) | Time the corrected build beside 0.2.0 | `churn` runs at about half the rate, and shared appends at a 40th | Earlier builds |
 | [earlier-builds](earlier-builds.md) | Keep only current figures in the manual | Separate machines, mdtest and peers, as last measured | Earlier builds |
 | [one-host-0.4.0](one-host-0.4.0.md) | Time 0.4.0 beside 0a3338e | No loss of rate is shown; the first lookup's p99 may be higher | Current |

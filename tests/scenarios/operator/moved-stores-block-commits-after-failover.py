@@ -27,7 +27,7 @@ def run_test(binary, directory, is_control):
     for index, store in enumerate(cluster.stores[:2]):
         cluster.stop_nodes(store)
         if not is_control:
-            address = f"10.77.0.{100 + index}"
+            address = f"192.168.77.{100 + index}"
             run_command("ip", "-n", store, "addr", "add", f"{address}/24", "dev", "eth0")
             text = cluster.config_path.read_text()
             cluster.config_path.write_text(text.replace(f'"{cluster.addresses[store]}:', f'"{address}:'))

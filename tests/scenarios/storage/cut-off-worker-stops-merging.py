@@ -22,7 +22,7 @@ def run_test(binary, directory, is_control):
         "backlog_hard_trees=8",
     ]
     cluster = NetworkCluster(binary, directory, mount_count=0, settings=settings)
-    run_command("ip", "addr", "add", "10.77.0.250/24", "dev", "switch")
+    run_command("ip", "addr", "add", "192.168.77.250/24", "dev", "switch")
     cluster.start_nodes(["worker-0"])
     client = LibraryClient(get_example_path("library_driver"), cluster)
     require(
