@@ -2,6 +2,7 @@
 
 mod diagnosis;
 mod recovery;
+mod upgrade;
 
 use std::time::Duration;
 

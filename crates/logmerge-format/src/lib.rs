@@ -9,6 +9,7 @@ mod key;
 mod node;
 mod summary;
 mod values;
+mod version;
 
 pub use block::*;
 pub use chunk::*;
@@ -19,8 +20,9 @@ pub use key::*;
 pub use node::*;
 pub use summary::*;
 pub use values::*;
+pub use version::*;
 
-/// The version of a data directory that this build writes.
+/// The version of a new data directory, and of the frames in a server's. A finalized upgrade raises the former.
 pub const FORMAT_VERSION: u8 = 4;
 /// The version in tree nodes, zone headers and block records, whose layouts are the same in every version.
 pub const BLOCK_FORMAT_VERSION: u8 = 1;
@@ -28,10 +30,8 @@ pub const BLOCK_FORMAT_VERSION: u8 = 1;
 /// Fails unless this build can open a data directory of `version`.
 pub fn check_format_version(version: u8) -> Result<(), String> {
     match version {
-        1..=FORMAT_VERSION => Ok(()),
-        _ => Err(format!(
-            "the data directory has an unsupported format version (maximum={FORMAT_VERSION}, actual={version})"
-        )),
+        0 => Err("the data directory has an unsupported format version (minimum=1, actual=0)".into()),
+        _ => Version(version).check_supported(Version::LATEST, "the data directory"),
     }
 }
 

@@ -8,10 +8,12 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use futures::future::{FutureExt, OptionFuture, join};
 use logmerge_btree::NodeReader;
-use logmerge_format::{AttemptId, BlockError, BlockReader, BlockRef, SegmentId};
+use logmerge_format::{AttemptId, BLOCK_FORMAT_VERSION, BlockError, BlockReader, BlockRef, SegmentId};
 use logmerge_rpc::messages::{
-    Assignment, AttemptReport, AttemptResult, ServerRequest, ServerResponse, WorkerRequest, WorkerResponse,
+    Assignment, AttemptReport, AttemptResult, NodeKey, NodeKind, ServerRequest, ServerResponse,
+    WorkerRequest, WorkerResponse,
 };
 use logmerge_rpc::{Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::{Counter, Settings};
@@ -47,7 +49,16 @@ impl Worker {
             completed_count: metrics.register_metric("worker_completed_attempts", "Merge attempts completed"),
             failed_count: metrics.register_metric("worker_failed_attempts", "Merge attempts failed"),
         };
-        Self { _task: AbortOnDropHandle::new(tokio::spawn(runner.run_attempts())) }
+        // Any other worker is part of a node that reports by itself.
+        let reports = runner.is_dedicated.then(|| {
+            let node = NodeKey {
+                kind: NodeKind::Worker,
+                id: transport.environment().random.generate_u64() >> u32::BITS,
+            };
+            runner.server.clone().repeat_reports(runner.name.clone(), move || Some(node))
+        });
+        let run = join(runner.run_attempts(), OptionFuture::from(reports)).map(drop);
+        Self { _task: AbortOnDropHandle::new(tokio::spawn(run)) }
     }
 }
 
@@ -147,6 +158,12 @@ impl AttemptRunner {
     }
 
     async fn execute_assignment(&mut self, assignment: &Assignment) -> Result<AttemptResult, BlockError> {
+        if assignment.node_format != BLOCK_FORMAT_VERSION {
+            return Err(BlockError::Unavailable(format!(
+                "the worker cannot write the node format (expected={BLOCK_FORMAT_VERSION}, actual={})",
+                assignment.node_format
+            )));
+        }
         if self.map_epoch != assignment.map_epoch {
             self.map_epoch = self.blocks.refresh_map().await?.epoch;
         }

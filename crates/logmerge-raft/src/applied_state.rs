@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use logmerge_rpc::messages::RaftPosition;
-use logmerge_runtime::{Counter, Environment};
+use logmerge_runtime::{ClusterVersion, Counter, Environment};
 use openraft::EntryPayload;
 use openraft::alias::StoredMembershipOf;
 use parking_lot::{Mutex, RwLockReadGuard};
@@ -48,6 +48,7 @@ pub(crate) struct ReplicaState<S> {
     index_changes: watch::Sender<u64>,
     /// Has each entry before it is applied, so it continues every clone of `applied`.
     pub recent_entries: RecentEntries,
+    cluster_version: Arc<ClusterVersion>,
     command_count: Counter,
     batch_count: Counter,
     busy_nanos: Counter,
@@ -62,6 +63,7 @@ impl<S: StateMachine> ReplicaState<S> {
             committed_position: Mutex::default(),
             index_changes: watch::Sender::new(0),
             recent_entries: RecentEntries::new(&environment.settings),
+            cluster_version: environment.cluster_version.clone(),
             command_count: metrics.register_metric("raft_applied_commands", "Commands applied"),
             batch_count: metrics
                 .register_metric("raft_applied_batches", "Raft entries with commands applied"),
@@ -93,6 +95,9 @@ impl<S: StateMachine> ReplicaState<S> {
         if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {
             return self.apply_batch(entry.log_id, batch);
         }
+        if let EntryPayload::Normal(EntryData::RaiseVersion(version)) = entry.payload {
+            self.cluster_version.observe_version(version, "the Raft log").map_err(io::Error::other)?;
+        }
         self.applied.write(|applied| {
             applied.generations.record_entry(applied.meta.last_log_id.replace(entry.log_id), &entry);
             match entry.payload {
@@ -107,6 +112,9 @@ impl<S: StateMachine> ReplicaState<S> {
                     applied.state.apply_rollback(id_floor)
                 }
                 EntryPayload::Normal(EntryData::Commands(_) | EntryData::Verification) => {}
+                EntryPayload::Normal(EntryData::RaiseVersion(version)) => {
+                    applied.state.raise_version(version)
+                }
                 EntryPayload::Blank => {
                     applied.term = entry.log_id.index;
                     end_term();
@@ -127,8 +135,14 @@ impl<S: StateMachine> ReplicaState<S> {
     fn apply_batch(&self, log_id: LogId, batch: &CommandBatch) -> io::Result<Option<BatchOutputs<S>>> {
         let start_time = Instant::now();
         let mut input = &batch.encoded_commands[..];
-        let commands: Vec<S::Command> =
-            (0..batch.command_count).map(|_| decode_value(&mut input)).collect::<io::Result<_>>()?;
+        // A batch of an earlier term has no effect, and may be of an earlier version.
+        let (term, version) = {
+            let applied = self.read();
+            (applied.term, applied.state.get_version())
+        };
+        let command_count = if batch.term == term { batch.command_count } else { 0 };
+        let commands: Vec<S::Command> = version
+            .run_codec(|| (0..command_count).map(|_| decode_value(&mut input)).collect::<io::Result<_>>())?;
 
         let outputs = self.applied.write(|applied| {
             applied.meta.last_log_id = Some(log_id);
@@ -160,6 +174,8 @@ impl<S: StateMachine> ReplicaState<S> {
 
     /// Calls `end_term` under the lock, and returns the previous state.
     pub fn replace_state(&self, applied: AppliedState<S>, end_term: impl FnOnce()) -> AppliedState<S> {
+        // The snapshot's file or its sender has passed the same check.
+        _ = self.cluster_version.observe_version(applied.state.get_version(), "the snapshot");
         let replaced = self.applied.write(|current| {
             end_term();
             self.recent_entries.reset(applied.meta.last_log_id);

@@ -114,7 +114,7 @@ fn has_recent_quorum<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>) -> boo
 
 /// Commits and applies a blank entry, after which no batch of an earlier term has an effect. Returns `None` if this
 /// server is not the Raft leader.
-async fn write_term_entry<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>) -> Option<LogId> {
+pub(crate) async fn write_term_entry<S: StateMachine>(shared: &Shared<S>, raft: &Raft<S>) -> Option<LogId> {
     loop {
         // openraft refuses writes until a quorum has acknowledged the leader.
         if raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await.is_ok()
@@ -135,6 +135,9 @@ async fn run_term<S: StateMachine>(shared: &Arc<Shared<S>>, raft: &Raft<S>, term
     shared.metrics.leader_terms.inc();
     leadership.run(raft).await;
     tracing::info!(term = leadership.term(), "stopped being the leader");
+    if let Some(change) = leadership.take_version_change() {
+        _ = timeout(shared.peers.timeouts.election * 2, change.commit(shared, raft, term_entry)).await;
+    }
     if leadership.has_stepped_down() {
         if let Some(successor) = leadership.select_successor() {
             let _ = raft.trigger().transfer_leader(successor).await;

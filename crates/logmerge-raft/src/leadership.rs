@@ -10,6 +10,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use futures::StreamExt;
+use logmerge_format::Version;
 use logmerge_rpc::messages::{RaftPosition, ServedGeneration};
 use openraft::alias::WatchReceiverOf;
 use openraft::async_runtime::WatchReceiver;
@@ -24,8 +25,8 @@ use crate::leader::get_matched_index;
 use crate::network::Peers;
 use crate::replica::Shared;
 use crate::restart_rule::LogPosition;
-use crate::storage::encode_value;
 use crate::types::{CommandBatch, EntryData, LogId, Raft, RaftId, RaftMetrics, Types, to_position};
+use crate::version_change::VersionChange;
 use crate::{NotLeader, StateMachine, StateReader};
 
 /// The size at which a batch takes no more commands.
@@ -61,6 +62,9 @@ struct Queues<Output> {
 struct Term<S: StateMachine> {
     entry: LogId,
     generation_nonce: u64,
+    version: Version,
+    /// Follows the end of the term.
+    version_change: Mutex<Option<VersionChange<S>>>,
     shared: Weak<Shared<S>>,
     first_command_index: u64,
     state: StateReader<S>,
@@ -87,6 +91,29 @@ impl<S: StateMachine> Leadership<S> {
     /// Greater than the term of every earlier leadership, on any server.
     pub fn term(&self) -> u64 {
         self.0.entry.index
+    }
+
+    /// The cluster's version throughout this term. A command of a later one ends the term instead of being logged.
+    pub fn version(&self) -> Version {
+        self.0.version
+    }
+
+    /// Ends the term. Then raises the version if this server still leads, and the term's last state passes `check_state`.
+    pub fn raise_version(
+        &self,
+        version: Version,
+        check_state: impl FnOnce(&S) -> Result<(), String> + Send + 'static,
+    ) {
+        // `run_term` takes the change after `end` has taken the queues.
+        if let Some(_queues) = &*self.0.queues.lock() {
+            *self.0.version_change.lock() =
+                Some(VersionChange { version, check_state: Box::new(check_state) });
+        }
+        self.end();
+    }
+
+    pub(crate) fn take_version_change(&self) -> Option<VersionChange<S>> {
+        self.0.version_change.lock().take()
     }
 
     /// Sets the least time between Raft entries, which trades commit latency for fewer packets. It starts at zero.
@@ -140,7 +167,12 @@ impl<S: StateMachine> Leadership<S> {
         command: S::Command,
     ) -> impl Future<Output = Result<S::Output, NotLeader>> + Send + use<S> {
         let mut encoded_command = Vec::with_capacity(256);
-        encode_value(&command, &mut encoded_command);
+        if let Err(error) =
+            self.version().run_codec(|| postcard::to_extend(&command, &mut encoded_command).map(drop))
+        {
+            tracing::error!(%error, version = %self.version(), "encode command failed; ending the term");
+            self.end();
+        }
         let (sender, receiver) = oneshot::channel();
         if encoded_command.len() > MAX_COMMAND_BYTES {
             tracing::error!(
@@ -265,6 +297,8 @@ impl<S: StateMachine> Leadership<S> {
         let leadership = Self(Arc::new(Term {
             entry,
             generation_nonce: applied.generations.get_nonce(entry.generation()),
+            version: applied.state.get_version(),
+            version_change: Mutex::new(None),
             shared: Arc::downgrade(shared),
             first_command_index: applied.command_count + 1,
             state: StateReader(shared.applied.clone()),

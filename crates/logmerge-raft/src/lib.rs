@@ -24,11 +24,13 @@ mod task_scope;
 mod timeouts;
 mod types;
 mod upgrade;
+mod version_change;
 
 pub use applied_state::StateReader;
 pub use feed::{FeedSource, NonVotingReplica};
 pub use leadership::{Leadership, ServerHealth};
 pub use log_gaps::LogGaps;
+use logmerge_format::Version;
 pub use replica::Replica;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -61,6 +63,14 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// Applied like a command, in place of any committed ones that a rollback lost. Other nodes
     /// may have seen their outputs. `id_floor` exceeds that of every earlier rollback, lost ones included, by at least 2^40.
     fn apply_rollback(&mut self, _id_floor: u64) {}
+
+    /// The version at which commands and snapshots are encoded.
+    fn get_version(&self) -> Version {
+        Version::FIRST_GATED
+    }
+
+    /// Applied between two terms. See [`Leadership::raise_version`].
+    fn raise_version(&mut self, _version: Version) {}
 
     /// Called before the replay of a log of an earlier format version.
     fn set_replay_rules(&mut self, _rules: ReplayRules) {}

@@ -99,6 +99,8 @@ impl<S: StateMachine> RequestHandler<'_, S> {
         let raft = &node.raft;
         Ok(match request {
             RaftRequest::Append(request) => {
+                let max_version = self.shared.peers.transport.environment().cluster_version.max_version();
+                crate::version_change::check_entries(&request.entries, max_version)?;
                 *self.shared.last_append_time.lock() = Instant::now();
                 Response::Append(raft.append_entries(request).await?.map_err(Into::into))
             }

@@ -110,8 +110,9 @@ impl<S: StateMachine> Shared<S> {
     async fn run_incarnations(self: &Arc<Self>, mut directory: DataDirectory) -> io::Result<()> {
         let identity = self.identity;
         let log_size_bytes = self.peers.transport.environment().settings.raft_log_size.as_u64();
+        let max_version = self.peers.transport.environment().cluster_version.max_version();
         loop {
-            let load = move |directory| Storage::load(directory, identity, log_size_bytes);
+            let load = move |directory| Storage::load(directory, identity, log_size_bytes, max_version);
             Incarnation::run(self, directory.run_blocking(load).await?).await?;
             self.stop_incarnation().await;
             directory = directory.run_blocking(|directory| directory.transfer_ownership()).await;

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::{fmt, io};
 
 use bytes::Bytes;
+use logmerge_format::Version;
 use logmerge_rpc::messages::{GENERATION_SHIFT, RaftPosition};
 use openraft::{LogIdOptionExt, alias};
 use serde::{Deserialize, Serialize};
@@ -49,6 +50,8 @@ pub(crate) enum EntryData {
     },
     /// See [`crate::Leadership::record_verification`].
     Verification,
+    /// See [`crate::version_change`].
+    RaiseVersion(Version),
 }
 
 pub(crate) fn count_command_bytes(entry: &Entry) -> usize {
@@ -72,6 +75,7 @@ impl fmt::Display for EntryData {
             }
             Self::RollbackVersion2 { .. } | Self::Rollback { .. } => write!(formatter, "rollback"),
             Self::Verification => write!(formatter, "verification"),
+            Self::RaiseVersion(version) => write!(formatter, "version {version}"),
         }
     }
 }

@@ -9,7 +9,8 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use logmerge_runtime::{Counter, Environment};
+use logmerge_format::Versioned;
+use logmerge_runtime::{ClusterVersion, Counter, Environment};
 use parking_lot::{Mutex, MutexGuard};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -31,6 +32,7 @@ const WRITE_CHUNK_BYTES: usize = 128 << 10;
 
 struct ChannelState {
     peer_address: String,
+    cluster_version: Arc<ClusterVersion>,
     queue: Mutex<Vec<u8>>,
     /// Whether the messages in `queue` are all deferred. Changed while `queue` is locked.
     needs_wakeup: AtomicBool,
@@ -62,6 +64,14 @@ impl ChannelState {
         error
     }
 
+    /// A message is encoded at the version that its sender knows the cluster to have.
+    fn accept_message<T>(&self, message: Versioned<T>) -> Result<T, RpcError> {
+        self.cluster_version
+            .observe_version(message.version, "a message")
+            .map_err(RpcError::InvalidMessage)?;
+        Ok(message.value)
+    }
+
     fn close(&self, error: RpcError) -> RpcError {
         let error = self.stop_sending(error);
         self.receiving_stopped.cancel();
@@ -87,6 +97,7 @@ pub(crate) fn create_channel<Tx, Rx>(
     let (read_half, write_half) = tokio::io::split(stream);
     let state = Arc::new(ChannelState {
         peer_address,
+        cluster_version: environment.cluster_version.clone(),
         queue: Mutex::default(),
         needs_wakeup: AtomicBool::new(true),
         error: OnceLock::new(),
@@ -253,7 +264,10 @@ impl<T> Sender<T> {
         }
         let queued_bytes = queue.len();
         let result = if queued_bytes <= MAX_QUEUED_BYTES {
-            encode_frame(message, &mut queue)
+            encode_frame(
+                &Versioned { version: state.cluster_version.get_known_version(), value: message },
+                &mut queue,
+            )
         } else {
             Err(RpcError::Disconnected(format!(
                 "send queue is full (queued_bytes={queued_bytes}, limit_bytes={MAX_QUEUED_BYTES})"
@@ -306,14 +320,19 @@ impl<T: DeserializeOwned> Receiver<T> {
         if self.decoder.get_read_count() != read_count {
             self.batch_count.inc();
         }
-        result.unwrap_or_else(|| Err(create_closed_error())).map_err(|error| self.state.close(error))
+        result
+            .unwrap_or_else(|| Err(create_closed_error()))
+            .and_then(|message| self.state.accept_message(message))
+            .map_err(|error| self.state.close(error))
     }
 
     /// Returns a message that is already buffered, if there is one.
     pub fn try_receive(&mut self) -> Result<Option<T>, RpcError> {
         let is_stopped = self.state.receiving_stopped.is_cancelled();
         let result = if is_stopped { Err(create_closed_error()) } else { self.decoder.decode_message() };
-        result.map_err(|error| self.state.close(error))
+        result
+            .and_then(|message| message.map(|message| self.state.accept_message(message)).transpose())
+            .map_err(|error| self.state.close(error))
     }
 
     /// Returns a number that rises while the peer sends bytes or reads a bulk transfer.

@@ -4,14 +4,15 @@
 //! 2. The connecting side sends its protocol version in a frame of its own, then a [`Hello`].
 //! 3. The accepting side answers `Ok(())`, or `Err` with the reason for its refusal.
 //!
-//! The version frame and the answer have the same encoding in every protocol version.
+//! The version frame and the answer have the same encoding in every protocol version. Two nodes refuse each other if one
+//! knows that the cluster has a version that the other does not support.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::StoreId;
-use logmerge_runtime::{ByteStream, ClusterId};
+use logmerge_format::{StoreId, Version};
+use logmerge_runtime::{ByteStream, ClusterId, Environment};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -23,8 +24,8 @@ use crate::revocable_stream::Revocation;
 use crate::rotation::KeyringEntry;
 use crate::{Credentials, Role, RpcError};
 
-/// Messages have no field tags, so any change to one needs a new version.
-pub const PROTOCOL_VERSION: u32 = 13;
+/// The same in every build that supports cluster version 4 or later. A change to a message is gated by a [`Version`].
+pub const PROTOCOL_VERSION: u32 = 14;
 /// The `lease` settings of two connected nodes differ by at most this factor. So a worker's or fsck's renewals, five in each
 /// of its leases, arrive within the leader's lease, and a leader knows how soon its followers may vote.
 pub const MAX_LEASE_RATIO: u32 = 4;
@@ -89,6 +90,20 @@ pub(crate) struct Hello {
     pub(crate) cluster_id: ClusterId,
     pub(crate) service: Service,
     pub(crate) lease: Duration,
+    pub(crate) known_version: Version,
+    pub(crate) max_version: Version,
+}
+
+impl Hello {
+    pub(crate) fn new(cluster_id: ClusterId, service: Service, environment: &Environment) -> Self {
+        Self {
+            cluster_id,
+            service,
+            lease: environment.settings.lease,
+            known_version: environment.cluster_version.get_known_version(),
+            max_version: environment.cluster_version.max_version(),
+        }
+    }
 }
 
 pub(crate) type TlsStream = tokio_rustls::TlsStream<Box<dyn ByteStream>>;
@@ -144,9 +159,9 @@ impl SecureStream {
         cluster_id: ClusterId,
         local_role: Role,
         local_store_id: Option<StoreId>,
-        lease: Duration,
+        environment: &Environment,
     ) -> Result<(Role, Hello), RpcError> {
-        let result = self.check_hello(cluster_id, local_role, local_store_id, lease).await;
+        let result = self.check_hello(cluster_id, local_role, local_store_id, environment).await;
         let write_result = self.write_message(&result.as_ref().map(drop).map_err(RpcError::to_string)).await;
         result.and_then(|peer| write_result.map(|()| peer))
     }
@@ -156,8 +171,10 @@ impl SecureStream {
         cluster_id: ClusterId,
         local_role: Role,
         local_store_id: Option<StoreId>,
-        lease: Duration,
+        environment: &Environment,
     ) -> Result<(Role, Hello), RpcError> {
+        let Hello { lease, known_version, max_version, .. } =
+            Hello::new(cluster_id, Service::Server, environment);
         let refuse = |reason| Err(RpcError::Refused(reason));
         let peer_version: u32 = self.read_message().await?;
         if peer_version != PROTOCOL_VERSION {
@@ -165,10 +182,18 @@ impl SecureStream {
                 "protocol version mismatch (expected={PROTOCOL_VERSION}, actual={peer_version})"
             ));
         }
-        let hello @ Hello { cluster_id: peer_cluster_id, service, lease: peer_lease } =
+        let hello @ Hello { cluster_id: peer_cluster_id, service, lease: peer_lease, .. } =
             self.read_message().await?;
         if peer_cluster_id != cluster_id {
             return refuse(format!("cluster id mismatch (expected={cluster_id}, actual={peer_cluster_id})"));
+        }
+        let cluster_version = known_version.max(hello.known_version);
+        if cluster_version > max_version.min(hello.max_version) {
+            return refuse(format!(
+                "one node does not support the cluster's version; install a newer release on it (cluster_version={cluster_version}, \
+                 {local_role}_max_version={max_version}, connecting_node_max_version={})",
+                hello.max_version
+            ));
         }
         if service.get_provider_role() != local_role {
             return refuse(format!(

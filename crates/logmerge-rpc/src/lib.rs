@@ -12,6 +12,7 @@ mod frame;
 mod handshake;
 pub mod messages;
 mod multiplexer;
+mod node_reports;
 mod refused_peers;
 mod revocable_stream;
 mod rotation;

@@ -42,6 +42,10 @@ impl ServerClient {
         Self(Arc::new(ServerSet { transport, servers }))
     }
 
+    pub(crate) fn transport(&self) -> &Transport {
+        &self.0.transport
+    }
+
     /// Repeats `request` until the leader answers, waiting up to one lease for each answer. Fails only with
     /// `Rejected`, with `InvalidMessage`, or with `Refused` if every server refuses this node for a quarter of a lease.
     pub async fn call(&self, request: ServerRequest) -> Result<ServerResponse, RpcError> {

@@ -227,10 +227,8 @@ impl Transport {
     ) -> BoxFuture<'a, Result<SecureStream, RpcError>> {
         Box::pin(async move {
             let mut stream = self.open_secure_stream(address, route, service).await?;
-            let lease = self.environment().settings.lease;
-            stream
-                .send_hello(PROTOCOL_VERSION, Hello { cluster_id: self.config().cluster_id, service, lease })
-                .await?;
+            let hello = Hello::new(self.config().cluster_id, service, self.environment());
+            stream.send_hello(PROTOCOL_VERSION, hello).await?;
             Ok(stream)
         })
     }
@@ -330,8 +328,9 @@ impl Transport {
             let (mut stream, credentials) =
                 SecureStream::accept(stream, |authority_id| self.lock_keyring().select_entry(authority_id))
                     .await?;
-            let result =
-                stream.answer_hello(self.config().cluster_id, credentials.role, store_id, lease).await;
+            let result = stream
+                .answer_hello(self.config().cluster_id, credentials.role, store_id, self.environment())
+                .await;
             // An administrator sees the refusal at once.
             if let Err(RpcError::Refused(reason)) = &result
                 && let Some(role) = stream.get_peer_role()

@@ -4,6 +4,7 @@ use std::fmt::{self, Debug, Display};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
+use logmerge_format::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{ByteSize, HashSet, Settings, parse_address};
@@ -114,8 +115,14 @@ impl ClusterConfig {
 
     /// Decodes and validates the text of a file.
     pub fn parse(text: &str) -> Result<Self, ConfigError> {
-        let config: Self =
-            toml::from_str(text).map_err(|error| ConfigError(error.to_string().trim_end().into()))?;
+        let text = merge_versioned_settings(text).unwrap_or_else(|| text.to_owned());
+        let config: Self = toml::from_str(&text).map_err(|error| {
+            let line_start =
+                error.span().map(|span| text[..span.start].rfind('\n').map_or(0, |offset| offset + 1));
+            let key = line_start.and_then(|offset| text[offset..].lines().next()?.split_once('='));
+            let example = key.and_then(|(key, _)| describe_setting(key.trim()));
+            ConfigError(format!("{}{}", error.to_string().trim_end(), example.unwrap_or_default()))
+        })?;
         config.validate()?;
         Ok(config)
     }
@@ -141,8 +148,9 @@ impl ClusterConfig {
             let (key, value) = assignment.split_once('=').ok_or_else(|| reject("expected KEY=VALUE"))?;
             // Sizes and durations are strings, and need no quotes here.
             let value = value.parse().unwrap_or_else(|_| toml_edit::Value::from(value));
-            toml::from_str::<Settings>(&format!("{} = {value}", toml_edit::Key::new(key)))
-                .map_err(|error| reject(error.message()))?;
+            toml::from_str::<Settings>(&format!("{} = {value}", toml_edit::Key::new(key))).map_err(
+                |error| reject(&format!("{}{}", error.message(), describe_setting(key).unwrap_or_default())),
+            )?;
             settings.insert(key, value.into());
         }
         let text = document.to_string();
@@ -167,6 +175,30 @@ impl ClusterConfig {
         }
         self.settings.validate()
     }
+}
+
+/// Moves the keys of each `[settings.version_N]` to `[settings]`, unless that has them too or this build is older than `N`. So
+/// one file serves a cluster of two releases, and each still refuses a misspelled key. Returns `None` without such a table.
+fn merge_versioned_settings(text: &str) -> Option<String> {
+    let mut document = text.parse::<toml_edit::DocumentMut>().ok()?;
+    let settings = document.get_mut("settings")?.as_table_like_mut()?;
+    let versioned_tables = Vec::from_iter(settings.iter().filter_map(|(name, table)| {
+        let version = Version(name.strip_prefix("version_")?.parse().ok()?);
+        Some((name.to_owned(), version, table.clone().into_table().ok()?))
+    }));
+    for (name, version, table) in &versioned_tables {
+        settings.remove(name);
+        for (key, value) in table.iter().filter(|_| *version <= Version::LATEST) {
+            settings.entry(key).or_insert(value.clone());
+        }
+    }
+    (!versioned_tables.is_empty()).then(|| document.to_string())
+}
+
+/// Returns the end of an error message, with a valid value of the setting `key`.
+fn describe_setting(key: &str) -> Option<String> {
+    let defaults = toml::Table::try_from(Settings::default()).ok()?;
+    Some(format!("\nan example of a valid value: {key} = {}", defaults.get(key)?))
 }
 
 pub(crate) fn check_range<T: PartialOrd + Debug>(

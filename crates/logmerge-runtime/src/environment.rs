@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::{Executor, Metrics, Settings};
+use crate::{ClusterVersion, Executor, Metrics, Settings};
 
 pub trait Clock: Send + Sync {
     /// Time since an arbitrary origin, including time spent suspended (`CLOCK_BOOTTIME`). Leases use it.
@@ -53,4 +53,5 @@ pub struct Environment {
     pub random: Arc<dyn Random>,
     pub metrics: Arc<Metrics>,
     pub settings: Arc<Settings>,
+    pub cluster_version: Arc<ClusterVersion>,
 }

@@ -4,6 +4,7 @@
 //! so that a seeded simulation can run it unchanged.
 
 mod address;
+mod cluster_version;
 mod config;
 mod delayed_network;
 mod disk;
@@ -18,6 +19,7 @@ mod system;
 mod system_disk;
 
 pub use address::*;
+pub use cluster_version::*;
 pub use config::*;
 pub use disk::*;
 pub use environment::*;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 pub use bytesize::ByteSize;
+use logmerge_format::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::config::{ConfigError, check_range};
@@ -24,6 +25,9 @@ pub struct Settings {
     /// How long a client may use its caches without a renewal. Every other timeout derives from it.
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
+    /// Not in the configuration file. Tests lower it, and the process then refuses later versions as an older build does.
+    #[serde(skip)]
+    pub max_version: Version,
 
     /// Longest time that a change stays uncommitted.
     #[serde(with = "humantime_serde")]
@@ -121,6 +125,7 @@ impl Default for Settings {
     fn default() -> Self {
         Self {
             lease: DEFAULT_LEASE,
+            max_version: Version::LATEST,
 
             commit_interval: Duration::from_secs(2),
             dirty_limit: ByteSize::mib(32),

@@ -27,6 +27,7 @@ impl Environment {
         }
         Self {
             clock: Arc::new(SystemClock),
+            cluster_version: Arc::new(crate::ClusterVersion::new(settings.max_version)),
             executor: Executor::System,
             network,
             random: Arc::new(SystemRandom),

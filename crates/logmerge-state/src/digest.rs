@@ -75,6 +75,7 @@ impl ClusterState {
     pub(crate) fn record_digest(&mut self) -> u64 {
         let (map, totals) = (self.cluster_map(), self.unmerged_totals());
         let counters = [
+            self.version.0.into(),
             self.id_floor,
             self.main_root.map_or(0, |root| root.block.checksum),
             self.get_clients().len() as u64,

@@ -26,11 +26,12 @@ mod trees;
 mod version_1;
 mod version_2;
 mod version_3;
+mod versioned;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId};
+use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId, Version};
 use logmerge_raft::{DeferredChange, ReplayRules, StateMachine};
 use logmerge_rpc::messages::{
     ClusterMap, CommitOutcome, CommitRecord, FenceRecord, SegmentBatch, ServerId, ShardMap, StoreMembership,
@@ -172,7 +173,11 @@ pub enum Output {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct ClusterState {
+    /// `versioned.rs` encodes it first, and the other fields at that version.
+    #[serde(skip)]
+    version: Version,
     applied_index: u64,
     /// Of the last recovery, or 0.
     id_floor: u64,
@@ -222,6 +227,15 @@ impl StateMachine for ClusterState {
 
     fn apply_rollback(&mut self, id_floor: u64) {
         self.invalidate_lost_states(id_floor);
+    }
+
+    fn get_version(&self) -> Version {
+        self.version
+    }
+
+    fn raise_version(&mut self, version: Version) {
+        self.version = self.version.max(version);
+        tracing::info!(%version, raft_index = self.applied_index, "raised the cluster version");
     }
 
     fn set_replay_rules(&mut self, rules: ReplayRules) {

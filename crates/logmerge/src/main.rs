@@ -76,6 +76,8 @@ enum Command {
     Clients(clients::Arguments),
     /// Issue new credentials, and have the old ones refused
     Credentials(credentials::Arguments),
+    /// Show each node's version, and finalize a rolling upgrade
+    Upgrade(upgrade::Arguments),
     /// Elect a leader without servers that are lost for good
     Recover(recover::Arguments),
     /// List the metadata that is lost on every replica, and give it up so that merging continues
@@ -127,6 +129,7 @@ impl Command {
             Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),
             Self::DiscardLostMetadata(arguments) => discard::run(arguments, options).await,
             Self::Credentials(arguments) => credentials::run(arguments, options).await,
+            Self::Upgrade(arguments) => upgrade::run(arguments, options).await,
             Self::Recover(arguments) => recover::run(arguments, options).await,
         }
     }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Args;
 use logmerge_admin::AdminClient;
+use logmerge_format::Version;
 use logmerge_rpc::{Credentials, Role, Transport};
 use logmerge_runtime::{ClusterConfig, ConfigError, Disk, Environment, Settings, StoreConfig, SystemDisk};
 
@@ -28,6 +29,10 @@ pub struct GlobalOptions {
     /// For `faults run` only: inject the clock and disk faults that this file describes
     #[arg(long, global = true, hide = true, value_name = "FILE")]
     fault_file: Option<PathBuf>,
+    /// For tests only: refuse later cluster versions, as an older release does
+    #[arg(long, global = true, hide = true, env = "LOGMERGE_MAX_VERSION", value_name = "VERSION")]
+    #[arg(value_parser = clap::value_parser!(u8).range(i64::from(Version::FIRST_GATED.0)..=i64::from(Version::LATEST.0)))]
+    max_version: Option<u8>,
 }
 
 impl GlobalOptions {
@@ -40,7 +45,9 @@ impl GlobalOptions {
             self.config.is_some() || self.get_config_path().exists(),
             "no configuration file: pass --config FILE, set LOGMERGE_CONFIG or create {DEFAULT_CONFIG_PATH}"
         );
-        Ok(ClusterConfig::load(self.get_config_path(), &overrides.assignments)?)
+        let mut config = ClusterConfig::load(self.get_config_path(), &overrides.assignments)?;
+        config.settings.max_version = self.max_version.map_or(Version::LATEST, Version);
+        Ok(config)
     }
 
     /// Also starts the metrics endpoint, if `daemon` names an address, and the reloading of server addresses and credentials.

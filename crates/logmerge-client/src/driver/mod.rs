@@ -44,7 +44,8 @@ impl Client {
             let metrics = ClientMetrics::register(&environment.metrics);
             let (invalidation_sender, invalidations) = mpsc::unbounded_channel();
             let signals = Arc::new(Signals::new(invalidation_sender));
-            let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport.clone()));
+            let server_client = ServerClient::new(transport.clone());
+            let blocks = BlockClient::new(transport.clone(), server_client.clone());
             // Separate caches, so that streaming a file evicts no nodes and a scan does not slow the next commit.
             let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
             let (data, readahead) = DataCache::new(blocks.clone(), cache_bytes / 8 * 5);
@@ -74,7 +75,13 @@ impl Client {
             supervisor.spawn_task("lock_confirmations", run_lock_confirmations(shared.clone()));
             supervisor.spawn_task("inode_events", run_inode_events(shared.clone()));
             shared.wait_until(|state| state.session.client_id()).await?;
+            supervisor.spawn_task("node_reports", run_node_reports(shared.clone(), server_client));
             Ok(Self::new(shared, supervisor.into_tasks()))
         })
     }
+}
+
+async fn run_node_reports(shared: Arc<Shared>, server_client: ServerClient) {
+    let get_node = || shared.state.read().session.client_id().map(Into::into);
+    match server_client.repeat_reports(String::new(), get_node).await {}
 }

@@ -137,8 +137,8 @@ async fn idle_client_sends_nothing_to_the_shards() {
     );
     assert_eq!(
         get_counter(&client, "rpc_sent_batches") - batch_count,
-        20 + 2 * 3,
-        "one renewal a second, and one probe of each store in a lease"
+        20 + 2 * (3 + 2),
+        "one renewal a second; in each lease, one probe of each store and two reports of the client's version"
     );
 }
 

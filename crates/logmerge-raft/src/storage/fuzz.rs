@@ -30,7 +30,7 @@ fn create_files(identity: Identity) -> [(&'static str, Vec<Vec<u8>>); 4] {
     let appends = (0..5).map(|index| postcard::to_vec(&Record::Append(create_entry(index))).unwrap());
     let removals = [Record::Truncate(4), Record::Purge(create_entry(0).log_id), Record::Marker];
     [
-        (IDENTITY_NAME, vec![postcard::to_vec(&(identity, 1_u32)).unwrap()]),
+        (IDENTITY_NAME, vec![postcard::to_vec(&(identity, 1_u32, Version::FIRST_GATED)).unwrap()]),
         (SNAPSHOT_NAME, vec![postcard::to_vec(&applied).unwrap(), Vec::new()]),
         ("raft-log-000000000000", appends.chain([Vec::new()]).collect()),
         ("raft-log-000000000001", removals.map(|record| postcard::to_vec(&record).unwrap()).into()),
@@ -69,7 +69,7 @@ fn mutated_data_directory_loads_or_is_refused() {
         }
         let directory = DataDirectory::new(Arc::new(disk));
         limit_allocations(MAX_ALLOCATION_BYTES, || {
-            Storage::<Vec<u64>>::load(directory, identity, 1024).is_ok()
+            Storage::<Vec<u64>>::load(directory, identity, 1024, Version::LATEST).is_ok()
         })
     });
 }

@@ -2,10 +2,13 @@
 
 use std::io;
 
+use logmerge_format::Version;
 use logmerge_runtime::{ClusterId, Disk, replace_file};
 use serde::{Deserialize, Serialize};
 
-use super::frame::{create_corruption_error, decode_value, encode_frame, encode_value, read_frame};
+use super::frame::{
+    create_corruption_error, decode_value, encode_frame, encode_value, has_earlier_version, read_frame,
+};
 
 pub(super) const IDENTITY_NAME: &str = "raft-identity";
 
@@ -43,7 +46,14 @@ impl Identity {
                 read_frame(&*file?, 0, &mut 0)?.ok_or_else(|| create_corruption_error(IDENTITY_NAME, 0))?
             }
         };
-        let (stored, generation): (Self, u32) = decode_value(&mut payload.as_slice())?;
+        let mut input = payload.as_slice();
+        let (stored, generation): (Self, u32) = decode_value(&mut input)?;
+        if input.is_empty() && !has_earlier_version(disk, IDENTITY_NAME)? {
+            return Err(io::Error::other(
+                "the data directory was written by a development build between 0.3.0 and 0.4.0, whose format no release \
+                 reads; copy the files out with that build",
+            ));
+        }
         check_field("another cluster", "cluster_id", self.cluster_id, stored.cluster_id)?;
         check_field("another server", "server_index", self.server_index, stored.server_index)?;
         check_field("a cluster of another size", "server_count", self.server_count, stored.server_count)?;
@@ -52,7 +62,8 @@ impl Identity {
 
     pub(super) fn write_generation(&self, disk: &dyn Disk, generation: u32) -> io::Result<()> {
         let mut payload = Vec::new();
-        encode_value(&(self, generation), &mut payload);
+        // Development builds of version 4, whose snapshots and commands differ, wrote no third field.
+        encode_value(&(self, generation, Version::FIRST_GATED), &mut payload);
         replace_file(disk, IDENTITY_NAME, &encode_frame(0, 0, &payload))
     }
 }

@@ -28,7 +28,7 @@ use identity::IDENTITY_NAME;
 pub(crate) use identity::Identity;
 use log_contents::{LogContents, Record};
 pub(crate) use log_store::LogStore;
-use logmerge_format::FORMAT_VERSION;
+use logmerge_format::{FORMAT_VERSION, Version};
 use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
 use segments::{LogEnd, SegmentWriter, has_earlier_frames, read_segments};
@@ -38,6 +38,7 @@ pub(crate) use snapshot::{ChunkPosition, Snapshot, SnapshotFile, SnapshotStore, 
 use crate::applied_state::AppliedState;
 use crate::restart_rule::Activation;
 use crate::types::{LogId, RaftId, create_generation_entry};
+use crate::version_change::check_entries;
 use crate::{LogGaps, StateMachine};
 
 const FILE_PREFIX: &str = "raft-";
@@ -187,6 +188,12 @@ impl<S: StateMachine> DiskContents<S> {
         }
         Ok(contents)
     }
+
+    fn check_version(&self, max_version: Version) -> io::Result<()> {
+        (self.applied.state.get_version().check_supported(max_version, "the Raft snapshot"))
+            .and_then(|()| check_entries(&self.log.get_entries(.., u64::MAX), max_version))
+            .map_err(io::Error::other)
+    }
 }
 
 /// A loaded data directory that Raft has not been started on.
@@ -205,14 +212,20 @@ pub(crate) struct Storage<S> {
 }
 
 impl<S: StateMachine> Storage<S> {
-    /// Blocks.
-    pub fn load(directory: DataDirectory, identity: Identity, log_size_bytes: u64) -> io::Result<Self> {
+    /// Refuses a directory of a version above `max_version`, and leaves it unchanged. Blocks.
+    pub fn load(
+        directory: DataDirectory,
+        identity: Identity,
+        log_size_bytes: u64,
+        max_version: Version,
+    ) -> io::Result<Self> {
         let generation = tolerate_corruption(identity, identity.read_generation(&*directory.disk))?;
         let contents = match generation {
             Some(_) => tolerate_corruption(identity, DiskContents::read(&directory))?,
             None => None,
         };
         if let Some(contents) = &contents {
+            contents.check_version(max_version)?;
             tolerate_corruption(identity, contents.log_end.verify(&*directory.disk))?;
         }
         match generation {
@@ -290,7 +303,7 @@ impl<S: StateMachine> Storage<S> {
             let Self { identity, log_size_bytes, generation, .. } = self;
             drop(self);
             directory.modify(|disk| identity.write_generation(disk, generation))?;
-            self = Self::load(directory.clone(), identity, log_size_bytes)?;
+            self = Self::load(directory.clone(), identity, log_size_bytes, Version::FIRST_GATED)?;
         }
         if (has_diverged || activation.discards_disk(self.generation)) && self.log.get_last_log_id().is_some()
         {

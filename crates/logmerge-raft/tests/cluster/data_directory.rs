@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::FORMAT_VERSION;
+use logmerge_format::Version;
 use logmerge_raft::Replica;
 use logmerge_runtime::simulated::SimulatedDisk;
 use logmerge_runtime::{ClusterId, Disk};
@@ -82,14 +82,14 @@ async fn newer_format_version_is_refused_unchanged() {
     let formatted_disk = cluster.disks[0].take_snapshot();
     for (name, mut frame) in read_files(&cluster.disks[0]) {
         cluster.disks[0].restore_snapshot(&formatted_disk);
-        frame[3] = FORMAT_VERSION + 1;
+        frame[3] = Version::LATEST.0 + 1;
         let checksum =
             crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
         frame[16..24].copy_from_slice(&checksum.to_le_bytes());
         let file = cluster.disks[0].open_file(&name).unwrap();
         file.write_all_at(&frame, 0).and_then(|()| file.sync_data()).unwrap();
         let expected_message =
-            format!("unsupported format version (maximum={FORMAT_VERSION}, actual={})", frame[3]);
+            format!("unsupported format version (maximum={}, actual={})", Version::LATEST, frame[3]);
         assert_refused_unchanged(&mut cluster, &expected_message).await;
     }
 }

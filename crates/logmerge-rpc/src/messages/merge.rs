@@ -37,6 +37,8 @@ pub struct Assignment {
     /// The epoch of the leader's cluster map.
     pub map_epoch: u64,
     pub task: MergeTask,
+    /// The format of the nodes to write, which every node of the cluster can read.
+    pub node_format: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

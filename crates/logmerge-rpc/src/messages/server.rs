@@ -3,13 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use logmerge_format::{ClientId, KeyRange, StoreId, TreeId};
+use logmerge_format::{ClientId, KeyRange, StoreId, TreeId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LeakedBlocks, LedgerChanges, LedgerPage,
-    LostNode, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe, ServerProbeAnswer,
-    SnapshotRequest, SnapshotResponse, StoreMembership, WitnessRecord, WorkerRequest, WorkerResponse,
+    LostNode, NodeReport, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe, ServerProbeAnswer,
+    SnapshotRequest, SnapshotResponse, StoreMembership, UpgradeStatus, WitnessRecord, WorkerRequest,
+    WorkerResponse,
 };
 use crate::Role;
 
@@ -90,6 +91,12 @@ pub enum ServerRequest {
     FreeLeakedBlocks(Vec<LeakedBlocks>),
     /// Any role. Any voter answers it, by `RotationState`.
     GetRotationState,
+    /// Every role but administrators' tools. Answered by `NodeAccepted`.
+    ReportNode(NodeReport),
+    /// Administrators. Answered by `UpgradeStatus`.
+    GetUpgradeStatus,
+    /// Administrators. Answered by `Done` once the cluster has this version, and rejected unless every node supports it.
+    FinalizeUpgrade(Version),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -131,6 +138,8 @@ pub enum ServerResponse {
     Cut {
         cut_number: u64,
     },
+    NodeAccepted {},
+    UpgradeStatus(UpgradeStatus),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

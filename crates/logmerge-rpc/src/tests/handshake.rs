@@ -1,6 +1,6 @@
 use std::os::unix::fs::PermissionsExt;
 
-use logmerge_format::StoreId;
+use logmerge_format::{StoreId, Version};
 use rustls::client::ResolvesClientCert;
 use tokio::io::AsyncWriteExt;
 
@@ -33,7 +33,13 @@ async fn run_handshake(
     tokio::join!(connect, accept).into()
 }
 
-const SESSION_HELLO: Hello = Hello { cluster_id: CLUSTER_ID, service: Service::Session, lease: LEASE };
+const SESSION_HELLO: Hello = Hello {
+    cluster_id: CLUSTER_ID,
+    service: Service::Session,
+    lease: LEASE,
+    known_version: Version::FIRST_GATED,
+    max_version: Version::LATEST,
+};
 
 #[track_caller]
 fn assert_refused(results: [Result<(), RpcError>; 2], expected: &str) {

@@ -142,6 +142,7 @@ impl SimulatedNetwork {
         };
         Environment {
             clock,
+            cluster_version: Arc::new(crate::ClusterVersion::new(settings.max_version)),
             executor: Executor::Simulated,
             network: Arc::new(network),
             random: Arc::new(SeededRandom::new(self.state.lock().links.random.random())),

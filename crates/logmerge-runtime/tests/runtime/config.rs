@@ -69,3 +69,27 @@ fn invalid_file_names_the_mistake() {
         assert!(error.0.contains(expected), "{error}");
     }
 }
+
+#[test]
+fn invalid_value_in_a_file_names_its_key_and_an_example() {
+    for (line, expected) in [
+        ("lease = 10", "lease = \"10s\""),
+        ("mount_worker = no", "mount_worker = true"),
+        ("dirty_limit = 3 MiB", "dirty_limit = \"32.0 MiB\""),
+    ] {
+        let error = ClusterConfig::parse(&format!("{}{line}\n", create_text())).unwrap_err().to_string();
+        let (_, example) = error.split_once("an example of a valid value: ").expect(&error);
+        assert_eq!(example, expected);
+        ClusterConfig::parse(&format!("{}{example}\n", create_text())).unwrap();
+    }
+}
+
+#[test]
+fn settings_of_a_later_version_are_ignored_and_those_of_a_supported_one_are_checked() {
+    let parse = |tables: &str| ClusterConfig::parse(&(create_text() + tables));
+    let config =
+        parse("[settings.version_4]\nlease = '3s'\n[settings.version_200]\nlease = 1\nnew_key = 1\n");
+    assert_eq!(config.unwrap().settings, Settings { lease: Duration::from_secs(3), ..Settings::default() });
+    let error = parse("[settings.version_4]\nnew_key = 1\n").unwrap_err();
+    assert!(error.to_string().contains("unknown field `new_key`"), "{error}");
+}

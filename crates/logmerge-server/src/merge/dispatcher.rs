@@ -292,7 +292,9 @@ impl Dispatcher {
         );
         self.started_count.inc();
         let generation_nonce = self.leadership.generation_nonce();
-        let assignment = Assignment { attempt_id, generation_nonce, segment_id, map_epoch, task };
+        let node_format = self.leadership.version().get_node_format();
+        let assignment =
+            Assignment { attempt_id, generation_nonce, segment_id, map_epoch, task, node_format };
         let _ = poll.reply.send(WorkerResponse::Assignment(Box::new(assignment)));
         Ok(())
     }

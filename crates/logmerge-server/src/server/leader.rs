@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::health::{LagDetector, StoreHealth};
 use super::snapshots::HeldSnapshots;
 use super::store_probe::count_writable_groups;
+use super::upgrade::NodeReports;
 use super::{Node, Roster, Witnesses};
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
@@ -40,6 +41,7 @@ pub(super) struct Leader {
     /// By server index.
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,
     pub held_snapshots: Mutex<HeldSnapshots>,
+    pub node_reports: Arc<Mutex<NodeReports>>,
     pub start_time: Instant,
 }
 
@@ -108,6 +110,7 @@ impl Leader {
             store_health: Mutex::default(),
             server_lags: Mutex::default(),
             held_snapshots: Mutex::default(),
+            node_reports: Arc::default(),
             start_time: Instant::now(),
         }
     }

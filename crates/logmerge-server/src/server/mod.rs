@@ -15,6 +15,7 @@ mod snapshots;
 mod status;
 mod store_probe;
 mod threads;
+mod upgrade;
 mod witnesses;
 
 use std::convert::Infallible;
@@ -24,7 +25,9 @@ use std::time::Duration;
 use futures::future::{BoxFuture, try_join_all};
 use logmerge_raft::{Leadership, NotLeader, Replica, ReplicaError};
 use logmerge_rpc::messages::{ClientMessage, HostSpec, ServerId, ServerMessage};
-use logmerge_rpc::{Incoming, Listener, Service, StreamReceiver, StreamSender, Transport, resume_panic};
+use logmerge_rpc::{
+    Incoming, Listener, ServerClient, Service, StreamReceiver, StreamSender, Transport, resume_panic,
+};
 use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
@@ -175,6 +178,9 @@ impl Server {
             tasks.spawn(node.clone().lead_terms(disk));
             tasks.spawn(node.shard_host.clone().run());
             tasks.spawn(node.clone().update_gauges());
+            let reports = ServerClient::new(node.transport.clone())
+                .repeat_reports(String::new(), move || Some(server_id.into()));
+            tasks.spawn(async move { match reports.await {} });
             Ok(Self { node, tasks: tasks.into() })
         })
     }
@@ -286,6 +292,7 @@ impl Node {
             tokio::select! {
                 biased;
                 () = leadership.wait_for_end() => {}
+                _ = upgrade::maintain_version(&self.transport, &leadership) => {}
                 _ = self.lead_term(&leadership, disk.clone()) => leadership.wait_for_end().await,
             }
             self.leader.write().take();

@@ -6,7 +6,7 @@
 use logmerge_format::StoreId;
 use logmerge_raft::{NotLeader, ReplicaError};
 use logmerge_rpc::Role;
-use logmerge_rpc::messages::{ServerError, ServerRequest, ServerResponse, WitnessRecord};
+use logmerge_rpc::messages::{NodeKind, ServerError, ServerRequest, ServerResponse, WitnessRecord};
 use logmerge_state::{ClusterState, Command, MergeCommand, Output, StoreSpec};
 
 use super::limits::update_limits;
@@ -27,6 +27,13 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         ProbeStores | Ping | MeasureQuorumRoundTrip | ProbeServer(_) | RegisterShardServer { .. } => {
             &[Role::Server]
         }
+        ReportNode(report) => match report.node.kind {
+            NodeKind::Server | NodeKind::ShardServer => &[Role::Server],
+            NodeKind::Store => &[Role::Store],
+            NodeKind::Worker => &[Role::Worker],
+            NodeKind::Client => &[Role::Client, Role::Admin],
+        },
+        GetUpgradeStatus | FinalizeUpgrade(_) => &[Role::Admin],
         SetMergePaused(_)
         | Finalize
         | EvictClient(_)
@@ -156,6 +163,7 @@ impl Leader {
             } => {
                 self.check_store_address(store_id, &address)?;
                 let store = StoreSpec { store_id, address, capacity_bytes, has_blocks, failure_domain };
+                self.node_reports.lock().remove_report(store_id.into());
                 self.propose_command(Command::RegisterStore(store)).await?;
                 update_limits(&self.leadership).await.map_err(convert_not_leader)?;
                 let (epoch, response) =
@@ -268,6 +276,17 @@ impl Leader {
                     server_id,
                     generation_nonce: self.leadership.generation_nonce(),
                 }
+            }
+            ServerRequest::ReportNode(report) => {
+                self.record_node_report(report)?;
+                ServerResponse::NodeAccepted {}
+            }
+            ServerRequest::GetUpgradeStatus => {
+                ServerResponse::UpgradeStatus(self.build_upgrade_status(&self.read_confirmed_state().await?))
+            }
+            ServerRequest::FinalizeUpgrade(version) => {
+                self.finalize_upgrade(version).await?;
+                ServerResponse::Done
             }
             ServerRequest::ProbeStores
             | ServerRequest::ProbeServer(_)

@@ -146,6 +146,7 @@ impl Process {
                 Err(error) = shards => return Err(error.into()),
                 error = registration.replica.wait_for_failure() => return Err(error.into()),
                 new_id = registration.wait_for_new_id(generation_nonce) => new_id?,
+                never = self.leader.clone().repeat_reports(String::new(), move || Some(server_id.into())) => match never {},
                 never = accept_connections(&mut listener, serve_connection) => match never {},
             };
         }

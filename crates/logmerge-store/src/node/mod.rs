@@ -9,6 +9,7 @@ mod maintenance;
 mod missing;
 mod reconcile;
 mod service;
+mod version;
 mod witness;
 mod write_monitor;
 
@@ -198,6 +199,7 @@ async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener) {
     let mut tasks = JoinSet::new();
     tasks.spawn(reconcile::run_reconciliation(state.clone()));
     tasks.spawn(witness::record_positions(state.clone()));
+    tasks.spawn(version::maintain_version(state.clone()));
     tasks.spawn(fetch::run_fetcher(state.clone()));
     tasks.spawn(maintenance::run_compaction(state.clone()));
     tasks.spawn(maintenance::run_scrubber(state.clone()));
@@ -226,6 +228,7 @@ impl StoreNode {
         options: StoreOptions,
     ) -> BoxFuture<'static, Result<Self, StoreError>> {
         Box::pin(async move {
+            version::check_directory_version(&transport, &disk).await?;
             let listener = transport.listen(&options.address).await.map_err(StoreError::Listen)?;
             let mut listener = listener.with_store_id(options.store_id);
             let (current_state, state) = watch::channel(load_state(&transport, &disk, &options, None).await?);

@@ -177,12 +177,13 @@ impl NodeState {
     async fn accept_generations(&self, generations: Vec<ServedGeneration>) {
         let permit = self.witness.write_permit.clone().lock_owned().await;
         let record = *self.witness.record.lock();
+        let version = self.environment.cluster_version.get_known_version();
         let find_diverged_generation = self.storage.run_blocking(move |storage| {
             let _permit = permit;
             let nonces = KnownNonces::load(storage.disk());
             let generation = record.and_then(|record| nonces.find_diverged_generation(record, &generations));
             if generation.is_none()
-                && let Err(error) = upgrade_identity(storage.disk())
+                && let Err(error) = upgrade_identity(storage.disk(), version)
                     .and_then(|()| nonces.store_union(storage.disk(), &generations))
             {
                 tracing::warn!(%error, "record generations failed");

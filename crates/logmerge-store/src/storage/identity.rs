@@ -1,7 +1,9 @@
 //! The identity file, which binds a data directory to one store of one cluster.
 
-use logmerge_format::{FORMAT_VERSION, StoreId, check_format_version};
-use logmerge_runtime::{ClusterId, Disk, TEMPORARY_SUFFIX, replace_file};
+use std::io;
+
+use logmerge_format::{FORMAT_VERSION, StoreId, Version, check_format_version};
+use logmerge_runtime::{ClusterId, Disk, DiskFile, TEMPORARY_SUFFIX, replace_file};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::layout::{Geometry, MIN_FILE_BYTES, decode_with_checksum, encode_with_checksum};
@@ -78,18 +80,24 @@ pub fn load_geometry(disk: &dyn Disk, options: StorageOptions) -> Result<Geometr
     Ok(Geometry::new(identity.zone_bytes, options.max_file_bytes))
 }
 
-/// Raises the version of an identity that [`load_geometry`] has verified. Older builds then refuse the directory.
-pub fn upgrade_identity(disk: &dyn Disk) -> std::io::Result<()> {
-    let (file, mut bytes) =
-        (disk.open_file(IDENTITY_FILE_NAME)?, [0; size_of::<Identity>() + size_of::<u64>()]);
+fn read_identity(file: &dyn DiskFile) -> io::Result<Option<Identity>> {
+    let mut bytes = [0; size_of::<Identity>() + size_of::<u64>()];
     file.read_exact_at(&mut bytes, 0)?;
-    match decode_with_checksum::<Identity>(&bytes) {
-        Some(identity) if identity.format_version != FORMAT_VERSION => {
+    Ok(decode_with_checksum(&bytes))
+}
+
+/// Returns `None` without an intact identity, which [`load_geometry`] then creates or reports.
+pub fn read_identity_version(disk: &dyn Disk) -> Option<Version> {
+    Some(Version(read_identity(&*disk.open_file(IDENTITY_FILE_NAME).ok()?).ok()??.format_version))
+}
+
+/// Raises the version of an identity that [`load_geometry`] has verified. Older builds then refuse the directory.
+pub fn upgrade_identity(disk: &dyn Disk, version: Version) -> io::Result<()> {
+    let file = disk.open_file(IDENTITY_FILE_NAME)?;
+    match read_identity(&*file)? {
+        Some(identity) if identity.format_version < version.0 => {
             // A write within one sector is atomic, and needs no free space.
-            file.write_all_at(
-                &encode_with_checksum(&Identity { format_version: FORMAT_VERSION, ..identity }),
-                0,
-            )?;
+            file.write_all_at(&encode_with_checksum(&Identity { format_version: version.0, ..identity }), 0)?;
             file.sync_data()
         }
         _ => Ok(()),

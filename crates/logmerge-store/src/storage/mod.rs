@@ -37,7 +37,7 @@ use roaring::RoaringBitmap;
 
 use self::appender::Appender;
 use self::group_commit::WriteQueue;
-pub use self::identity::{StorageOptions, upgrade_identity};
+pub use self::identity::{StorageOptions, read_identity_version, upgrade_identity};
 use self::index::BlockIndex;
 use self::layout::{Location, ZoneFile};
 pub use self::layout::{decode_with_checksum, encode_with_checksum};

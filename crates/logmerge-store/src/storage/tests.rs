@@ -2,7 +2,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use logmerge_format::{FORMAT_VERSION, MAX_BLOCK_BYTES, StoreId};
+use logmerge_format::{FORMAT_VERSION, MAX_BLOCK_BYTES, StoreId, Version};
 use logmerge_runtime::ClusterId;
 use logmerge_runtime::simulated::SimulatedDisk;
 use proptest::prelude::{ProptestConfig, proptest};
@@ -415,7 +415,7 @@ async fn foreign_data_directory_is_refused_unchanged() {
     assert_refused(StorageOptions { max_file_bytes: MIN_FILE_BYTES, ..options }, "existing block file");
     disk.corrupt_byte(IDENTITY_FILE_NAME, 22).unwrap();
     assert_refused(options, "checksum mismatch");
-    disk.open_file(IDENTITY_FILE_NAME).unwrap().write_all_at(&[FORMAT_VERSION + 1], 8).unwrap();
+    disk.open_file(IDENTITY_FILE_NAME).unwrap().write_all_at(&[Version::LATEST.0 + 1], 8).unwrap();
     assert_refused(options, "unsupported format version");
     disk.remove_file(IDENTITY_FILE_NAME).unwrap();
     assert_refused(options, "neither empty nor a store's");
@@ -439,7 +439,7 @@ async fn store_on_a_full_disk_is_upgraded() {
     fixture.reopen_storage();
     fixture.verify_blocks();
     assert_eq!(read_identity(&fixture.disk)[VERSION_OFFSET], 2);
-    super::upgrade_identity(&fixture.disk).unwrap();
+    super::upgrade_identity(&fixture.disk, Version::FIRST_GATED).unwrap();
     fixture.disk.lose_power();
     assert_eq!(read_identity(&fixture.disk)[VERSION_OFFSET], FORMAT_VERSION);
 }

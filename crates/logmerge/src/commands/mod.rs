@@ -19,4 +19,5 @@ pub mod store;
 pub mod stores;
 pub mod top;
 pub mod umount;
+pub mod upgrade;
 pub mod worker;

@@ -149,6 +149,22 @@ fn wrong_blocks_of_a_store_that_missed_a_restore_under_version_2_are_replaced() 
 }
 
 #[test]
+fn store_that_no_server_accepts_leaves_a_directory_of_an_earlier_version_unchanged() {
+    let cluster = extract_archive(&get_archive_path(3));
+    let hash_files = || cluster.run_script("sha256sum store-0/data/*");
+    let expected_hashes = hash_files();
+    let log = std::fs::File::create(cluster.get_path("store-0/log")).unwrap();
+    let mut command = cluster.create_command("store --index 0 --data-directory store-0/data");
+    let store = scopeguard::guard(command.stderr(log).spawn().unwrap(), |mut child| {
+        child.kill().unwrap();
+        child.wait().unwrap();
+    });
+    wait_until(|| cluster.run_script("cat store-0/log").contains("waiting for a server of this release"));
+    drop(store);
+    assert_eq!(hash_files(), expected_hashes);
+}
+
+#[test]
 fn nodes_that_cannot_join_leave_directories_of_an_earlier_version_unchanged() {
     let cluster = extract_archive(&get_archive_path(3));
     // A store closes the zones that were open at its crash, as every version does.

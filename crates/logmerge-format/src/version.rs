@@ -1,0 +1,150 @@
+//! Cluster versions, and the serde gates for what a version adds. `docs/internals/versions.md` is the guide.
+//!
+//! postcard has no field tags, so a value is encoded and decoded *at a version*. At an earlier version a gated field takes no
+//! bytes and a gated variant does not exist. Content that a version cannot represent fails to encode, and is never dropped.
+
+use std::cell::Cell;
+use std::fmt;
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de, ser};
+
+/// Names the stored formats, commands and messages that a cluster may use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Version(pub u8);
+
+thread_local! {
+    static ENCODING_VERSION: Cell<Version> = const { Cell::new(Version::FIRST_GATED) };
+}
+
+impl Version {
+    /// The first version whose nodes work together with those of the next. Every node starts at it.
+    pub const FIRST_GATED: Self = Self(4);
+    /// The newest version that this build supports.
+    pub const LATEST: Self = Self(4);
+
+    /// Runs `codec`, whose gates then apply this version. Outside such a call they apply [`Self::FIRST_GATED`].
+    pub fn run_codec<T>(self, codec: impl FnOnce() -> T) -> T {
+        let _previous =
+            scopeguard::guard(ENCODING_VERSION.replace(self), |version| ENCODING_VERSION.set(version));
+        codec()
+    }
+
+    /// Fails if a node that supports the versions up to `max_version` cannot use `subject`, which is of this version.
+    pub fn check_supported(self, max_version: Self, subject: &str) -> Result<(), String> {
+        if self > max_version {
+            return Err(format!(
+                "{subject} has an unsupported format version (maximum={max_version}, actual={self}); install a newer release"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Returns the first byte of the tree nodes that are written at this version.
+    pub fn get_node_format(self) -> u8 {
+        crate::BLOCK_FORMAT_VERSION
+    }
+}
+
+impl Default for Version {
+    fn default() -> Self {
+        Self::FIRST_GATED
+    }
+}
+
+impl fmt::Display for Version {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+/// JSON has field names and is only printed, so it has every field and variant.
+fn is_gate_open(version: u8, is_human_readable: bool) -> bool {
+    is_human_readable || ENCODING_VERSION.get() >= Version(version)
+}
+
+fn describe_closed_gate<T>(version: u8) -> String {
+    format!(
+        "the value needs a later cluster version (type={}, required_version={version}, version={})",
+        std::any::type_name::<T>(),
+        ENCODING_VERSION.get()
+    )
+}
+
+/// `#[serde(with = "FieldSince::<5>")]` gates a new field. Before that version it decodes as, and must equal, its default.
+pub struct FieldSince<const VERSION: u8>;
+
+impl<const VERSION: u8> FieldSince<VERSION> {
+    pub fn serialize<T: Serialize + Default + PartialEq, S: Serializer>(
+        value: &T,
+        serializer: S,
+    ) -> Result<S::Ok, S::Error> {
+        if !is_gate_open(VERSION, serializer.is_human_readable()) && *value == T::default() {
+            return serializer.serialize_unit();
+        }
+        VariantSince::<VERSION>::serialize(value, serializer)
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        match is_gate_open(VERSION, deserializer.is_human_readable()) {
+            true => T::deserialize(deserializer),
+            false => <()>::deserialize(deserializer).map(|()| T::default()),
+        }
+    }
+}
+
+/// `#[serde(with = "VariantSince::<5>")]` gates a new variant with one field. Before that version it neither encodes nor decodes.
+pub struct VariantSince<const VERSION: u8>;
+
+impl<const VERSION: u8> VariantSince<VERSION> {
+    pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
+        match is_gate_open(VERSION, serializer.is_human_readable()) {
+            true => value.serialize(serializer),
+            false => Err(ser::Error::custom(describe_closed_gate::<T>(VERSION))),
+        }
+    }
+
+    pub fn deserialize<'de, T: Deserialize<'de>, D: Deserializer<'de>>(
+        deserializer: D,
+    ) -> Result<T, D::Error> {
+        match is_gate_open(VERSION, deserializer.is_human_readable()) {
+            true => T::deserialize(deserializer),
+            false => Err(de::Error::custom(describe_closed_gate::<T>(VERSION))),
+        }
+    }
+}
+
+/// Encodes as `version`, and then `value` at that version.
+#[derive(Debug, PartialEq)]
+pub struct Versioned<T> {
+    pub version: Version,
+    pub value: T,
+}
+
+impl<T: Serialize> Serialize for Versioned<T> {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.version.run_codec(|| (self.version, &self.value).serialize(serializer))
+    }
+}
+
+/// Decodes as a version, and applies it to the rest of the enclosing [`Versioned`].
+struct VersionTag(Version);
+
+impl<'de> Deserialize<'de> for VersionTag {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let version = Version::deserialize(deserializer)?;
+        version.check_supported(Version::LATEST, "the value").map_err(de::Error::custom)?;
+        ENCODING_VERSION.set(version);
+        Ok(Self(version))
+    }
+}
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Versioned<T> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let (VersionTag(version), value) =
+            Version::FIRST_GATED.run_codec(|| Deserialize::deserialize(deserializer))?;
+        Ok(Self { version, value })
+    }
+}
