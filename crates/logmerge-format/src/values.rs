@@ -76,7 +76,8 @@ pub struct InodeValue {
     /// Sum of the lengths of the stored chunks.
     pub allocated_bytes: u64,
     /// The parent's inode number for a directory, the device number for a device, the offset of the first chunk
-    /// still to be deleted under `TRUNCATION_PENDING`, otherwise 0.
+    /// still to be deleted under `TRUNCATION_PENDING`. Any other regular file has an earlier ctime since which only its
+    /// attributes have changed, in nanoseconds, or 0.
     pub parent_or_device: u64,
     pub atime: Timestamp,
     /// A directory's time item, where one exists, overrides this field.

@@ -5,7 +5,7 @@ use std::os::unix::ffi::OsStringExt;
 use std::path::PathBuf;
 
 use logmerge_client::{LockMode, Operation};
-use logmerge_format::{InodeNumber, InodeValue, Key, Timestamp};
+use logmerge_format::{InodeNumber, InodeValue, Key};
 
 use crate::chunks::compute_end;
 use crate::error::ensure;
@@ -141,7 +141,8 @@ impl Inode {
         caller: &FileSystem,
         changes: &AttributeChanges,
     ) -> Result<Attributes> {
-        let now = Timestamp::from(operation.read_clock());
+        self.update_ctime(operation);
+        let now = self.value.ctime;
         let resolve_time = |change| match change {
             TimeChange::Now => now,
             TimeChange::At(time) => time,
@@ -168,7 +169,6 @@ impl Inode {
         self.value.uid = changes.uid.unwrap_or(self.value.uid);
         self.value.gid = changes.gid.unwrap_or(self.value.gid);
         self.value.atime = atime.unwrap_or(self.value.atime);
-        self.value.ctime = now;
         if let Some(mtime) = mtime {
             self.value.mtime = mtime;
             if self.is_directory() {

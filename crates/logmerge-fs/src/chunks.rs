@@ -96,8 +96,7 @@ impl Inode {
     pub fn truncate(&mut self, operation: &mut Operation<'_>, size_bytes: u64) -> Result<()> {
         let was_pending = self.has_flag(InodeValue::TRUNCATION_PENDING);
         let stored_end = if was_pending { MAX_FILE_BYTES } else { self.value.size_bytes };
-        // A regular file has no other use for `parent_or_device`. Without the offset, each batch would scan the
-        // delete markers of all earlier ones.
+        // The offset replaces the contents time. Without it, each batch would scan the delete markers of all earlier ones.
         let is_resumed = was_pending && size_bytes == self.value.size_bytes;
         let start = if is_resumed { self.value.parent_or_device } else { size_bytes };
         let resume_offset = self.zero_range(operation, start..stored_end)?;

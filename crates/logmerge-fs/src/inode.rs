@@ -17,6 +17,9 @@ use crate::error::ensure;
 use crate::types::PERMISSION_MASK;
 use crate::{Attributes, Error, FileType, Owner, Result};
 
+/// A smaller file is read again with one request, and its contents time would double the size of its stored inode.
+const MIN_CONTENTS_TIME_BYTES: u64 = 64 << 10;
+
 fn parse_file_type(inode: InodeNumber, code: u8) -> Result<FileType> {
     FileType::from_code(code)
         .ok_or_else(|| FormatError(format!("unknown file type (inode={inode}, file_type={code})")).into())
@@ -130,12 +133,30 @@ impl Inode {
         InodeNumber(self.value.parent_or_device)
     }
 
+    /// Whether `parent_or_device` is available for the contents time.
+    fn can_store_contents_time(&self) -> bool {
+        self.file_type == FileType::Regular && !self.has_flag(InodeValue::TRUNCATION_PENDING)
+    }
+
+    /// A ctime that the file has had with its current contents.
+    pub fn get_contents_time(&self) -> Timestamp {
+        let time = self.value.parent_or_device;
+        if time != 0 && self.can_store_contents_time() { time.into() } else { self.value.ctime }
+    }
+
+    /// For a change that keeps the contents. A truncation must follow this call.
     pub fn update_ctime(&mut self, operation: &mut Operation<'_>) {
+        if self.can_store_contents_time() && self.value.size_bytes >= MIN_CONTENTS_TIME_BYTES {
+            self.value.parent_or_device = self.get_contents_time().to_hybrid_time().unwrap_or(0);
+        }
         self.value.ctime = operation.read_clock().into();
     }
 
     pub fn update_mtime_and_ctime(&mut self, operation: &mut Operation<'_>) {
-        self.update_ctime(operation);
+        if self.can_store_contents_time() {
+            self.value.parent_or_device = 0;
+        }
+        self.value.ctime = operation.read_clock().into();
         self.value.mtime = self.value.ctime;
     }
 

@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use crate::handle_status::HandleStatus;
 use crate::inode::Inode;
 use crate::refusals::Refusals;
-use crate::{Attributes, Bytes, Caller, Error, ErrorKind, File, FileSystem, Result, WriteMode};
+use crate::{Bytes, Caller, Error, ErrorKind, File, FileSystem, Result, Timestamp, WriteMode};
 
 /// The threads remembered for one handle (I12). Past it, only the threads of further mappers are added, up to twice as many.
 const MAX_USER_COUNT: usize = 128;
@@ -25,6 +25,15 @@ const MAX_RECENT_INODE_COUNT: usize = 16;
 /// Any number that identifies the callers which share their mappings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct MapperId(pub u32);
+
+/// The state of a file on which the kernel's copy depends.
+#[derive(Clone, Copy, Debug)]
+pub struct ContentsVersion {
+    /// The length of the file.
+    pub size_bytes: u64,
+    /// Changes with the contents. A change of only the attributes keeps it, from a size of 64 KiB on.
+    pub time: Timestamp,
+}
 
 /// An open handle through which a mapping can modify pages.
 struct PageWriter {
@@ -132,13 +141,15 @@ impl FileSystem {
         &self,
         inode: InodeNumber,
         mode: LockMode,
-        record_lock: impl Fn(&Attributes) -> T,
+        record_lock: impl Fn(ContentsVersion) -> T,
     ) -> Result<T> {
         let lock_file = |operation: &mut Operation<'_>| {
-            let attributes =
-                Inode::load_open(operation, inode, mode, &HandleStatus::default())?.to_attributes();
+            let file = Inode::load_open(operation, inode, mode, &HandleStatus::default())?;
             operation.lock_for_listener(inode, mode)?;
-            Ok(record_lock(&attributes))
+            Ok(record_lock(ContentsVersion {
+                size_bytes: file.value.size_bytes,
+                time: file.get_contents_time(),
+            }))
         };
         self.run(lock_file).await
     }

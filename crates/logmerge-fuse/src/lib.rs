@@ -32,5 +32,5 @@ pub use crate::mount::{Mount, mount};
 pub use crate::mount_process::open_mount_process;
 pub use crate::options::MountOptions;
 pub use crate::own_mount::tlb_barrier::{TLB_BARRIER_ARGUMENT, run_tlb_barriers};
-pub use crate::session::requirements::check_mount_requirements;
+pub use crate::session::requirements::{check_mount_requirements, protect_from_memory_pressure};
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};

@@ -86,8 +86,8 @@ impl SizeWorkload {
                 if is_stopped.load(Ordering::Relaxed) {
                     break;
                 }
-                let cache_size = |attributes: &logmerge_fs::Attributes| {
-                    kernel.state.lock().size_bytes = Some(attributes.size_bytes)
+                let cache_size = |version: logmerge_fs::ContentsVersion| {
+                    kernel.state.lock().size_bytes = Some(version.size_bytes)
                 };
                 client.lock_for_kernel(file.inode(), mode, cache_size).await?;
                 kernel.sleep_randomly(LEASE / 40).await;

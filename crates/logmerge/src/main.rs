@@ -141,6 +141,9 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
     if matches!(command, Command::Mount(_)) {
         // Huge pages would round the heap of each of an idle mount's threads up to several MiB.
         rustix::thread::disable_transparent_huge_pages(true)?;
+        if let Err(error) = logmerge_fuse::protect_from_memory_pressure() {
+            tracing::warn!(%error, "without CAP_SYS_RESOURCE, a lack of memory can stall or kill the mount");
+        }
     }
     let default_thread_count =
         std::thread::available_parallelism()?.get().min(command.get_max_thread_count());

@@ -13,6 +13,16 @@ const REQUIRED_CAPABILITIES: CapabilitySet = CapabilitySet::SYS_ADMIN
     .union(CapabilitySet::DAC_READ_SEARCH)
     .union(CapabilitySet::MKNOD);
 
+/// The OOM killer then prefers any process that uses less than nine tenths of the memory.
+const OOM_SCORE_ADJUSTMENT: &str = "-900";
+
+/// Keeps this process from waiting for its own mount's writebacks when it allocates memory, and from being the OOM killer's
+/// first choice. Only later threads and children inherit the former. Needs `CAP_SYS_RESOURCE`.
+pub fn protect_from_memory_pressure() -> io::Result<()> {
+    rustix::process::configure_io_flusher_behavior(true)?;
+    std::fs::write("/proc/self/oom_score_adj", OOM_SCORE_ADJUSTMENT)
+}
+
 fn build_refusal(kind: io::ErrorKind, requirement: &str) -> io::Error {
     io::Error::new(
         kind,

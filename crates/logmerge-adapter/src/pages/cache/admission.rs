@@ -127,7 +127,7 @@ impl CachedFile {
     }
 
     async fn take_lock(&self, mode: LockMode) -> Result<Admission> {
-        let record_lock = |attributes: &_| self.lock_state().record_lock(mode, attributes);
+        let record_lock = |version| self.lock_state().record_lock(mode, version);
         let is_admitted = self.kernel().file_system.lock_for_kernel(self.inode, mode, record_lock).await?;
         self.update_state(|_| {
             Ok(if is_admitted { Admission::Admitted { is_locked: true } } else { Admission::Blocked })
@@ -195,6 +195,7 @@ impl CachedFile {
         deadline: impl Future<Output = ()>,
     ) -> bool {
         let send_requests = async {
+            self.finish_size_raise().await;
             sleep(POLL_INTERVAL).await;
             while self.lock_state().handles().total > 0 && send_request().await.is_ok() {
                 sleep(POLL_INTERVAL).await;

@@ -8,12 +8,12 @@ use tokio::time::timeout;
 
 use super::abort::delay_abort;
 use super::admission::RequestGuard;
+use super::extensions::SizeRaise;
 use super::grace_period::wait_for_own_threads;
 use super::pages::{WHOLE_FILE, get_page_bytes, round_to_pages};
 use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
 use super::state::{Access, FileState};
 use super::table::CachedFile;
-use crate::port::{NotificationWait, PageNotification};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ChangeKind {
@@ -44,6 +44,8 @@ pub struct FileChange {
     release_timeout_count: u64,
     /// Whether an error reply would leave the kernel with data or a size that the file does not have.
     is_inconsistent: bool,
+    /// Its reply has then been recorded.
+    has_deferred_raise: bool,
 }
 
 impl Drop for FileChange {
@@ -158,7 +160,10 @@ impl CachedFile {
             Some(release_count) => release_count,
             None => Box::pin(self.start_after_restoration(&kind)).await,
         };
-        self.update_state(|state| state.assignment_count += u32::from(kind.is_assignment()));
+        self.update_state(|state| match kind.is_assignment() {
+            true => state.assignment_count += 1,
+            false => state.forget_contents_time(),
+        });
         let change = FileChange {
             request,
             kind,
@@ -166,7 +171,9 @@ impl CachedFile {
             release_count,
             release_timeout_count,
             is_inconsistent: is_buffered,
+            has_deferred_raise: false,
         };
+        self.finish_size_raise().await;
         self.wait_for_short_reads().await;
         Ok(change)
     }
@@ -201,7 +208,7 @@ impl FileChange {
         } else if !file.lock_state().may_continue_write {
             // The client would not announce the release of an unprotected file otherwise.
             let file_system = &file.kernel().file_system;
-            let record_write = |_: &_| file.lock_state().may_continue_write = true;
+            let record_write = |_| file.lock_state().may_continue_write = true;
             Box::pin(file_system.lock_for_kernel(file.inode, LockMode::Exclusive, record_write)).await?;
         }
         file.update_state(|_| Ok(()))
@@ -310,12 +317,9 @@ impl FileChange {
         self.request.is_locked && matches!(self.kind, ChangeKind::Truncation | ChangeKind::Allocation)
     }
 
-    /// Raises the kernel's size after a write of `kernel_bytes`, which the file has at `true_offset`, while their fills are still held back.
-    ///
-    /// The reply would raise it too late. Until then a writeback zeros the last page past the old size, and `splice` ends there.
-    /// On Linux 7.3 the caller first waits for that page, and so can raise the size after another node's truncation.
-    pub async fn publish_size(&self, kernel_bytes: Range<u64>, true_offset: u64) {
-        let (file, size_bytes) = (self.file(), kernel_bytes.end);
+    /// Called after a write of `kernel_bytes`, which the file has at `true_offset`, while their fills are still held back.
+    pub async fn publish_size(&mut self, kernel_bytes: Range<u64>, true_offset: u64) {
+        let (file, size_bytes) = (&self.request.file, kernel_bytes.end);
         let version = {
             let mut state = file.lock_state();
             let may_extend = match state.size.value() {
@@ -326,23 +330,16 @@ impl FileChange {
             if !(may_extend && is_direct && self.request.is_locked && state.has_reachable_pages) {
                 return;
             }
-            let reply = UnappliedReply {
-                effect: ReplyEffect::Extension,
-                thread_id: self.thread_id,
-                time: Instant::now(),
-            };
-            state.size.record_reply(reply, size_bytes);
+            let (effect, thread_id) = (ReplyEffect::Extension, self.thread_id);
+            state.size.record_reply(UnappliedReply { effect, thread_id, time: Instant::now() }, size_bytes);
+            if state.size.get_known_bytes().is_some() && !state.has_had_page_read && !state.pages.has_pages()
+            {
+                self.has_deferred_raise = true;
+                return state.size_raise = SizeRaise::Deferred(size_bytes, state.size.version());
+            }
             state.size.version()
         };
-        let raise = PageNotification::RaiseSize { size_bytes };
-        Box::pin(delay_abort(file.kernel().port.notify_pages(
-            file.inode,
-            raise,
-            NotificationWait::UntilBlocked,
-            Box::new(|| ()),
-        )))
-        .await;
-        file.update_state(|state| state.size.record_observation(version, size_bytes));
+        Box::pin(delay_abort(file.raise_size(size_bytes, version))).await
     }
 
     fn record_reply(&mut self, state: &mut FileState, effect: ReplyEffect, size_bytes: u64) {
@@ -357,7 +354,9 @@ impl FileChange {
     /// their end.
     pub async fn finish_write(&mut self, kernel_bytes: Range<u64>, true_offset: u64, has_position: bool) {
         let file = self.file().clone();
-        if true_offset == kernel_bytes.start {
+        if self.has_deferred_raise {
+            return self.is_inconsistent = false;
+        } else if true_offset == kernel_bytes.start {
             return self.record_reply(&mut file.lock_state(), ReplyEffect::Extension, kernel_bytes.end);
         }
         if self.request.is_locked && file.lock_state().size.value() != KernelSize::Unbounded {

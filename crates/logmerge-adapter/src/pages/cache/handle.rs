@@ -173,6 +173,7 @@ impl CacheHandle {
     /// Called after a read that bypasses the page cache, and after an open for reading. If that or an earlier `stat` has seen a
     /// running change of the size, `splice` and page faults must see it too.
     pub async fn wait_for_running_resize(&self, file: &File, thread_id: u32) -> Result<()> {
+        self.file.confirm_thread(thread_id);
         let Some(change_number) = self.file.lock_state().get_unapplied_change() else { return Ok(()) };
         let size_bytes = file.get_size().await?;
         let is_visible = |state: &FileState| {
@@ -218,6 +219,7 @@ impl CacheHandle {
                 // This unlocks the pages, and the kernel repeats a failed readahead.
                 () = self.wait_for_deadlock(&read.access) => return Err(Error::from_errno(libc::ETIMEDOUT)),
             };
+            file.finish_size_raise().await;
             let mut state = file.lock_state();
             let had_pages = state.pages.has_pages();
             let try_add_read =

@@ -11,11 +11,12 @@
 //! file is open, only this process and the holder of the inode's kernel lock change its size: the kernel is made to discard any
 //! other reply that would.
 //!
-//! No descriptor can reach the pages of a closed file, so they need no lock. The next `open` keeps them if the ctime is the same.
+//! No descriptor can reach the pages of a closed file, so they need no lock. The next `open` keeps them if its contents time is the same.
 
 mod abort;
 mod admission;
 mod change;
+mod extensions;
 mod grace_period;
 mod handle;
 mod invalidation;

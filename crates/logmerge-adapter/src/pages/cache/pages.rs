@@ -49,8 +49,8 @@ pub struct PageState {
     ranges: RangeSet<u64>,
     /// Until then the kernel may have pages from an earlier open, and each OPEN drops them.
     is_tracked: bool,
-    /// The ctime of the file whose contents those pages have.
-    untracked_ctime: Option<Timestamp>,
+    /// The contents time of those pages.
+    untracked_time: Option<Timestamp>,
     invalidated_range: Option<Range<u64>>,
     /// The pages of the running write. A fill could read them before it is applied.
     pub written_range: Option<Range<u64>>,
@@ -64,8 +64,8 @@ pub struct PageState {
 }
 
 impl PageState {
-    pub fn new(untracked_ctime: Option<Timestamp>) -> Self {
-        Self { untracked_ctime, ..Self::default() }
+    pub fn new(untracked_time: Option<Timestamp>) -> Self {
+        Self { untracked_time, ..Self::default() }
     }
 
     pub fn is_tracked(&self) -> bool {
@@ -73,7 +73,7 @@ impl PageState {
     }
 
     pub fn may_keep_pages(&self) -> bool {
-        self.has_pages() || self.untracked_ctime.is_some()
+        self.has_pages() || self.untracked_time.is_some()
     }
 
     pub fn may_be_cached(&self, range: &Range<u64>) -> bool {
@@ -97,22 +97,22 @@ impl PageState {
         self.fence_count
     }
 
-    pub fn take_untracked_ctime(&mut self) -> Option<Timestamp> {
-        self.untracked_ctime.take()
+    pub fn take_untracked_time(&mut self) -> Option<Timestamp> {
+        self.untracked_time.take()
     }
 
-    /// Keeps the pages of an earlier open if the file, which is locked, still has their `ctime`.
-    pub fn adopt_untracked_pages(&mut self, ctime: Timestamp, size_bytes: u64, fence_count: u64) {
-        if self.untracked_ctime.take() == Some(ctime) {
+    /// Keeps the pages of an earlier open if the file, which is locked, still has their `contents_time`.
+    pub fn adopt_untracked_pages(&mut self, contents_time: Timestamp, size_bytes: u64, fence_count: u64) {
+        if self.untracked_time.take() == Some(contents_time) {
             self.add_pages(round_to_pages(0..size_bytes.max(1)), fence_count);
         }
     }
 
-    /// Called when no descriptor can reach the pages any more. They are current as long as the file has `ctime`.
-    pub fn stop_tracking(&mut self, ctime: Option<Timestamp>) {
+    /// Called when no descriptor can reach the pages any more. They are current as long as the file has `contents_time`.
+    pub fn stop_tracking(&mut self, contents_time: Option<Timestamp>) {
         if std::mem::take(&mut self.is_tracked) {
-            self.untracked_ctime =
-                ctime.filter(|_| !self.ranges.is_empty() && self.invalidated_range.is_none());
+            self.untracked_time =
+                contents_time.filter(|_| !self.ranges.is_empty() && self.invalidated_range.is_none());
         }
         (self.ranges, self.fence_count) = Default::default();
     }
@@ -136,7 +136,7 @@ impl PageState {
     }
 
     pub fn add_pages(&mut self, range: Range<u64>, fence_count: u64) {
-        (self.is_tracked, self.untracked_ctime) = (true, None);
+        (self.is_tracked, self.untracked_time) = (true, None);
         self.fence_count.get_or_insert(fence_count);
         self.ranges.insert(range);
         self.limit_range_count();

@@ -74,6 +74,12 @@ pub struct SizeState {
     contention_time: Option<Instant>,
 }
 
+impl Default for SizeState {
+    fn default() -> Self {
+        Self::new(KernelSize::UNKNOWN)
+    }
+}
+
 impl SizeState {
     pub fn new(value: KernelSize) -> Self {
         let (version, unapplied_reply, previous_bytes, earlier_sizes, contention_time) = Default::default();
@@ -104,6 +110,11 @@ impl SizeState {
     pub fn has_unapplied_resize(&self) -> bool {
         self.previous_bytes.is_some()
             && self.unapplied_reply.is_some_and(|reply| reply.effect == ReplyEffect::Assignment)
+    }
+
+    /// Whether the size still has `version`, which an extension has given it, and the kernel may not have it.
+    pub fn is_extension_unapplied(&self, version: u64) -> bool {
+        self.version == version && self.previous_bytes.is_some()
     }
 
     /// The largest size that the kernel may have now.

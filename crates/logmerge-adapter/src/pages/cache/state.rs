@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use logmerge_fs::{Attributes, LockMode, Timestamp};
+use logmerge_fs::{Attributes, ContentsVersion, LockMode, Timestamp};
 use rangemap::RangeSet;
 
+use super::extensions::SizeRaise;
 use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState};
 use super::split_writes::SplitWrites;
@@ -83,8 +84,8 @@ pub enum Admission {
 #[derive(Clone, Copy)]
 struct HeldLock {
     mode: LockMode,
-    /// The file's, until this node changes it. A fence can undo that change, and so bring the ctime back without the contents.
-    ctime: Option<Timestamp>,
+    /// The file's, until this node changes it. A fence can undo that change, and so bring that time back without the contents.
+    contents_time: Option<Timestamp>,
 }
 
 /// Threads of this process are giving the kernel the true size.
@@ -105,8 +106,10 @@ pub struct ShortReads {
     pub needs_grace_period: bool,
 }
 
+#[derive(Default)]
 pub struct FileState {
     pub size: SizeState,
+    pub size_raise: SizeRaise,
     pub pages: PageState,
     pub time_slice: TimeSlice,
     handles: HandleCounts,
@@ -155,36 +158,7 @@ pub struct FileState {
 
 impl FileState {
     pub fn new(size: SizeState, pages: PageState) -> Self {
-        Self {
-            size,
-            pages,
-            time_slice: TimeSlice::default(),
-            handles: HandleCounts::default(),
-            lock: None,
-            release: None,
-            is_release_final: false,
-            finished_release_count: 0,
-            request_counts: [0; 2],
-            change_count: 0,
-            assignment_count: 0,
-            started_change_count: 0,
-            is_change_suspended: false,
-            is_resizing: false,
-            waiting_change_count: 0,
-            waiting_request_count: 0,
-            restoration: None,
-            zeroing: ZeroingThreads::default(),
-            has_buffered_write: false,
-            may_continue_write: false,
-            split_writes: SplitWrites::default(),
-            short_reads: ShortReads::default(),
-            last_writer: (0, 0),
-            has_reachable_pages: false,
-            has_had_page_read: false,
-            has_had_direct_handle: false,
-            has_been_mappable: false,
-            cached_mtime: None,
-        }
+        Self { size, pages, ..Self::default() }
     }
 
     pub fn handles(&self) -> &HandleCounts {
@@ -253,7 +227,7 @@ impl FileState {
         self.may_continue_write &= self.handles.writable > 0;
         if self.handles.readable == 0 {
             let is_current = !std::mem::take(&mut self.has_been_mappable) && self.change_count == 0;
-            self.pages.stop_tracking(self.lock.filter(|_| is_current).and_then(|lock| lock.ctime));
+            self.pages.stop_tracking(self.lock.filter(|_| is_current).and_then(|lock| lock.contents_time));
             self.has_reachable_pages = false;
         }
         self.has_had_direct_handle &= self.handles.total > 0;
@@ -264,12 +238,12 @@ impl FileState {
 
     /// Called before the reply to an OPEN for reading, which has the lock.
     pub fn adopt_untracked_pages(&mut self, fence_count: u64) {
-        if let Some((ctime, size_bytes)) =
-            self.lock.and_then(|lock| lock.ctime).zip(self.size.get_known_bytes())
+        if let Some((contents_time, size_bytes)) =
+            self.lock.and_then(|lock| lock.contents_time).zip(self.size.get_known_bytes())
             && self.handles.mappable == 0
             && !self.pages.is_invalidating_file()
         {
-            self.pages.adopt_untracked_pages(ctime, size_bytes, fence_count);
+            self.pages.adopt_untracked_pages(contents_time, size_bytes, fence_count);
         }
     }
 
@@ -364,21 +338,21 @@ impl FileState {
             if let (None, Some(kernel_bytes)) = (self.lock, self.size.get_known_bytes()) {
                 self.size.set_value(KernelSize::AtMost(kernel_bytes));
             }
-            self.lock = Some(HeldLock { mode: LockMode::Exclusive, ctime: None });
+            self.lock = Some(HeldLock { mode: LockMode::Exclusive, contents_time: None });
         }
     }
 
-    /// Records a lock under which the file has `attributes`. Returns whether the request that took it is admitted.
-    pub fn record_lock(&mut self, mode: LockMode, attributes: &Attributes) -> bool {
+    /// Records a lock under which the file has `version`. Returns whether the request that took it is admitted.
+    pub fn record_lock(&mut self, mode: LockMode, version: ContentsVersion) -> bool {
         if !self.accepts_lock() {
             return false;
         }
         if let (None, Some(kernel_bytes)) = (self.lock, self.size.get_known_bytes())
-            && kernel_bytes != attributes.size_bytes
+            && kernel_bytes != version.size_bytes
         {
             self.size.set_value(KernelSize::AtMost(kernel_bytes));
         }
-        let lock = self.lock.get_or_insert(HeldLock { mode, ctime: Some(attributes.ctime) });
+        let lock = self.lock.get_or_insert(HeldLock { mode, contents_time: Some(version.time) });
         lock.mode = lock.mode.union(mode);
         self.request_counts[1] += 1;
         true
@@ -442,9 +416,13 @@ impl FileState {
         self.change_count += 1;
         self.started_change_count += 1;
         self.size.confirm_reply();
-        self.pages.take_untracked_ctime();
-        self.lock.iter_mut().for_each(|lock| lock.ctime = None);
         self.finished_release_count
+    }
+
+    /// Called before this node changes the contents.
+    pub fn forget_contents_time(&mut self) {
+        self.pages.take_untracked_time();
+        self.lock.iter_mut().for_each(|lock| lock.contents_time = None);
     }
 
     /// The number of the last change, if the kernel may not have its size yet.

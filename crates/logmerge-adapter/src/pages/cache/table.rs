@@ -50,7 +50,7 @@ impl<T, const CAPACITY: usize> RecentInodes<T, CAPACITY> {
 struct ShardEntries {
     used_files: HashMap<InodeNumber, Arc<SharedFile>>,
     sizes: RecentInodes<SizeState, SIZE_ENTRY_COUNT>,
-    page_ctimes: RecentInodes<Timestamp, PAGE_ENTRY_COUNT>,
+    page_times: RecentInodes<Timestamp, PAGE_ENTRY_COUNT>,
 }
 
 struct Shard {
@@ -78,14 +78,14 @@ impl FileTable {
     /// `initial_size` applies if the inode's size is not remembered.
     pub fn get_file(&self, inode: InodeNumber, initial_size: KernelSize) -> CachedFile {
         let shard = self.get_shard(inode);
-        let ShardEntries { used_files, sizes, page_ctimes } = &mut *shard.entries.lock();
+        let ShardEntries { used_files, sizes, page_times } = &mut *shard.entries.lock();
         CachedFile::new(used_files.entry(inode).or_insert_with(|| {
             let size = sizes.remove(inode).unwrap_or_else(|| SizeState::new(initial_size));
             Arc::new(SharedFile {
                 inode,
                 shard: shard.clone(),
                 reference_count: AtomicUsize::new(0),
-                state: Mutex::new(FileState::new(size, PageState::new(page_ctimes.remove(inode)))),
+                state: Mutex::new(FileState::new(size, PageState::new(page_times.remove(inode)))),
                 outage_count: AtomicU64::new(shard.kernel.count_outages()),
                 state_changed: Notify::new(),
                 watch: Mutex::default(),
@@ -225,8 +225,8 @@ impl Drop for CachedFile {
             entries.used_files.remove(&self.inode);
             let mut state = self.state.lock();
             entries.sizes.insert(self.inode, state.size.clone());
-            if let Some(ctime) = state.pages.take_untracked_ctime() {
-                entries.page_ctimes.insert(self.inode, ctime);
+            if let Some(contents_time) = state.pages.take_untracked_time() {
+                entries.page_times.insert(self.inode, contents_time);
             }
         }
     }

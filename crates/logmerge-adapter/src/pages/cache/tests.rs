@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use logmerge_fs::LockMode::{self, Exclusive, Shared};
-use logmerge_fs::{Attributes, FileType, InodeNumber, Timestamp};
+use logmerge_fs::{Attributes, ContentsVersion, FileType, InodeNumber, Timestamp};
 
 use super::pages::{PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState, UnappliedReply};
@@ -44,7 +44,10 @@ fn open_file(kind: HandleKind) -> FileState {
 }
 
 fn take_lock(state: &mut FileState, mode: LockMode, attributes: Attributes) {
-    assert!(state.record_lock(mode, &attributes));
+    assert!(
+        state
+            .record_lock(mode, ContentsVersion { size_bytes: attributes.size_bytes, time: attributes.ctime })
+    );
     state.finish_request(true);
 }
 
@@ -392,7 +395,7 @@ fn next_open_keeps_pages_only_if_nothing_can_have_changed_them() {
         fill_pages(&mut state, get_page(0));
         state.remove_handle(kind);
         if has_change {
-            state.start_change();
+            state.forget_contents_time();
         }
         state.add_handle(READER);
         take_lock(&mut state, Shared, build_attributes(SIZE_BYTES, ctime));

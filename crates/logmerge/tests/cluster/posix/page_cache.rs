@@ -1,6 +1,7 @@
 //! Pages that outlast a descriptor, and pages that a mapping has modified.
 
 use std::fs::{self, File};
+use std::io::Write;
 use std::os::unix::fs::{FileExt, MetadataExt};
 
 use rustix::fs::{AtFlags, SeekFrom, StatxFlags, seek};
@@ -45,6 +46,44 @@ fn pages_of_an_unchanged_file_stay_across_opens_and_mappings() {
 }
 
 #[test]
+fn pages_of_a_closed_file_stay_across_changes_of_its_attributes() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        let contents = generate_contents(1, FILE_BYTES);
+        fs::write(first.join("file"), &contents).unwrap();
+        let mut file = File::open(second.join("file")).unwrap();
+        std::io::copy(&mut file, &mut std::io::sink()).unwrap();
+        close_and_wait(cluster, file);
+        for mount_index in [0, 1] {
+            for command in ["ln file link", "chmod 444 file", "mv link other", "rm other", "chown 7 file"] {
+                cluster.run_script(&format!("cd mnt/{mount_index}; {command}"));
+                let file = File::open(second.join("file")).unwrap();
+                assert_eq!(count_cached_pages(&file), FILE_BYTES / 4096, "{command} on mount {mount_index}");
+                close_and_wait(cluster, file);
+            }
+        }
+    });
+}
+
+#[test]
+fn pages_of_a_closed_file_are_dropped_after_each_change_of_contents_between_changes_of_attributes() {
+    run_in_each_kernel_mode("", |cluster, [first, second, _]| {
+        fs::write(first.join("file"), generate_contents(1, FILE_BYTES)).unwrap();
+        for command in [
+            "echo changed | dd of=file conv=notrunc status=none",
+            "fallocate --punch-hole --offset 8192 --length 4096 file",
+            "truncate --size 1M file; truncate --size 4M file",
+        ] {
+            cluster.run_script("cd mnt/0; touch --date @1 file; chmod 644 file");
+            let mut file = File::open(second.join("file")).unwrap();
+            std::io::copy(&mut file, &mut std::io::sink()).unwrap();
+            close_and_wait(cluster, file);
+            cluster.run_script(&format!("cd mnt/0; {command}; touch --date @1 file; chmod 644 file"));
+            cluster.run_script("dd if=mnt/2/file iflag=direct bs=1M status=none | cmp - mnt/1/file");
+        }
+    });
+}
+
+#[test]
 fn pages_of_a_closed_file_are_dropped_after_a_change_that_keeps_its_size_and_mtime() {
     run_in_each_kernel_mode("", |cluster, [first, second, _]| {
         fs::write(first.join("file"), [0; 10_000]).unwrap();
@@ -62,6 +101,28 @@ fn pages_of_a_closed_file_are_dropped_after_a_change_that_keeps_its_size_and_mti
             writer.set_modified(mtime).unwrap();
         }
         assert!(fs::read(second.join("file")).unwrap() == expected);
+    });
+}
+
+#[test]
+fn appends_through_a_readable_descriptor_send_no_notification_until_a_page_is_read() {
+    const APPEND_COUNT: u64 = 2000;
+    run_in_each_kernel_mode("", |cluster, [mount, ..]| {
+        let process_id = cluster.get_process_id("mount-0").as_raw_pid();
+        let count_write_calls = || {
+            let script = format!("grep -oP 'syscw: \\K.*' /proc/{process_id}/io");
+            cluster.run_script(&script).trim().parse::<u64>().unwrap()
+        };
+        let mut file = File::options().read(true).append(true).create(true).open(mount.join("file")).unwrap();
+        let first_count = count_write_calls();
+        (0..APPEND_COUNT).for_each(|_| file.write_all(b"1").unwrap());
+        let call_count = count_write_calls() - first_count;
+        // A raise of the size takes three calls.
+        assert!(call_count < 3 * APPEND_COUNT, "call_count={call_count}");
+        for offset in APPEND_COUNT..APPEND_COUNT + 3 {
+            file.write_all(b"2").unwrap();
+            assert_eq!(read_with_sendfile(&file, offset, 10).unwrap(), b"2");
+        }
     });
 }
 
