@@ -166,3 +166,19 @@ fn every_call_sees_a_store_through_a_mapping_before_its_writeback() {
         }
     });
 }
+
+/// The guests have `CAP_SYS_RESOURCE`, which a container may lack.
+#[test]
+fn mount_is_protected_from_memory_pressure_or_warns() {
+    const PF_MEMALLOC_NOIO: u64 = 0x80000;
+    run_in_each_kernel_mode("", |cluster, _| {
+        let capabilities = rustix::thread::capabilities(None).unwrap().effective;
+        if !capabilities.contains(rustix::thread::CapabilitySet::SYS_RESOURCE) {
+            return drop(cluster.run_script("grep 'without CAP_SYS_RESOURCE' mount-0/log"));
+        }
+        let directory = format!("/proc/{}", cluster.get_process_id("mount-0").as_raw_pid());
+        assert_eq!(cluster.run_script(&format!("cat {directory}/oom_score_adj")), "-900\n");
+        let flags = cluster.run_script(&format!("cat {directory}/task/*/stat | cut -d ' ' -f 9"));
+        assert!(flags.lines().all(|line| line.parse::<u64>().unwrap() & PF_MEMALLOC_NOIO != 0), "{flags}");
+    });
+}
