@@ -9,7 +9,7 @@
 //!
 //! | Layer | Modules | Role |
 //! |---|---|---|
-//! | Values | `keys`, `ticks`, `delivery`, `reader`, `data`, `operation_log` | Key arithmetic, readers and logs |
+//! | Values | `keys`, `ticks`, `delivery`, `drain_limit`, `reader`, `data`, `operation_log` | Key arithmetic, readers and logs |
 //! | Components | `items`, `inodes`, `contexts`, `commit`, `credit`, `session`, `advisory`, `locks`, `shards`, `inode_uses` | Each owns one part of the state, and never waits |
 //! | Policy | `prefetch` | Lock prediction, on which no promise depends |
 //! | Rules | `state` | Connects the components under one lock |
@@ -23,6 +23,7 @@ mod contexts;
 mod credit;
 mod data;
 mod delivery;
+mod drain_limit;
 mod driver;
 mod error;
 mod inode_uses;

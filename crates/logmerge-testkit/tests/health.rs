@@ -232,6 +232,9 @@ async fn client_whose_change_is_awaited_is_not_fenced_during_a_store_outage() {
 async fn client_whose_awaited_commit_takes_several_leases_is_not_fenced() {
     let test = Fixture::start(Settings { dirty_limit: ByteSize::mib(128), ..Settings::default() }).await;
     let reader = connect_client(&test.cluster).await;
+    // Only a client that has seen fast stores lets a transaction grow this large.
+    test.client.write("/earlier", vec![1; 64 << 20]).await.unwrap();
+    test.client.commit().await.unwrap();
     test.client.write("/file", vec![1; 64 << 20]).await.unwrap();
     STORES.iter().for_each(|&store| test.set_disk_latency(store, LEASE * 2 / 5));
     let mut read = std::pin::pin!(reader.metadata("/file"));

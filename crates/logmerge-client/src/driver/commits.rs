@@ -8,11 +8,12 @@
 //!    early.
 //!
 //! A **pipelined** commit runs steps 1 to 3 while the previous record has no outcome, so that a reader or an `fsync` does
-//! not wait for two commits. It extends that record's root, and the leader refuses it if it refuses that record. One
-//! record then repeats both transactions, since an early release of either takes effect when any later record applies.
-//! A commit of any size may run during step 5 of the previous one.
+//! not wait for two commits, and a stream of writes keeps the link busy. It extends that record's root, and the leader
+//! refuses it if it refuses that record. One record then repeats both transactions, since an early release of either takes
+//! effect when any later record applies. A commit may also run during step 5 of the previous one.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
@@ -20,17 +21,18 @@ use logmerge_format::{
     BlockError, BlockWriter, CommitSummary, DataBlock, Item, Key, NodeRef, SegmentId, Sequence, TreeId,
 };
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, SegmentWrite};
+use logmerge_runtime::Settings;
 use logmerge_store::{SegmentAllocator, SegmentWriter};
 use tokio::sync::oneshot;
+use tokio::time::Instant;
 
 use crate::commit::PendingRecord;
-use crate::items::{Change, FrozenTransaction, Items, OpenTransaction};
+use crate::drain_limit::DrainLimit;
+use crate::items::{Change, FrozenTransaction, Items};
 use crate::shared::Shared;
 
 /// More than a client can use without a stream to the leader.
 const MAX_UNSEALED_SEGMENTS: usize = 256;
-/// The limit on both transactions of a pipelined commit. A refusal writes their data blocks again.
-const MAX_PIPELINED_BYTES: u64 = 1 << 20;
 
 #[async_trait]
 impl SegmentAllocator for Shared {
@@ -62,6 +64,20 @@ struct WrittenData {
     writes: Option<Vec<SegmentWrite>>,
 }
 
+impl WrittenData {
+    /// Adds the blocks of the next transaction, which changes no key of `extents`. Both must be durable.
+    fn append_blocks(&mut self, next: Self) {
+        self.writes
+            .as_mut()
+            .expect("the blocks are durable")
+            .extend(next.writes.expect("the blocks are durable"));
+        let blocks = self.extents.drain(..).zip(self.contents.drain(..));
+        let mut blocks = Vec::from_iter(blocks.chain(next.extents.into_iter().zip(next.contents)));
+        blocks.sort_by(|((left_key, _), _), ((right_key, _), _)| left_key.cmp(right_key));
+        (self.extents, self.contents) = blocks.into_iter().unzip();
+    }
+}
+
 /// The transactions of one record, oldest first.
 struct Commit {
     transactions: Vec<Arc<FrozenTransaction>>,
@@ -90,12 +106,12 @@ impl Commit {
     }
 
     /// Whether the open transaction may be frozen before this commit has finished.
-    fn permits_pipelining(&self, items: &Items, max_bytes: u64) -> bool {
-        let is_small = |transaction: &OpenTransaction| transaction.compute_size_bytes() <= max_bytes;
+    fn permits_pipelining(&self, items: &Items, settings: &Settings) -> bool {
         // An empty transaction is reported as committed when it is frozen, and only a published block can be released.
+        // Transactions that reach `dirty_limit` are not pipelined, since a third one would fill meanwhile.
         items.open().change_count > 0
-            && is_small(items.open())
-            && is_small(&self.get_last_transaction().contents)
+            && !items.open().is_full(settings)
+            && !self.get_last_transaction().contents.is_full(settings)
             && !self.data.extents.iter().any(|(key, _)| items.has_open_change(key))
     }
 }
@@ -106,11 +122,16 @@ struct SentRecord {
     log_bytes: u64,
     sealed_segments: Vec<SegmentId>,
     outcome: oneshot::Receiver<CommitOutcome>,
+    send_time: Instant,
+    /// Set with the outcome.
+    latency: Duration,
 }
 
 impl SentRecord {
     async fn wait_for_outcome(&mut self) -> CommitOutcome {
-        (&mut self.outcome).await.expect("a pending record is discarded only after the commit task has ended")
+        let outcome = (&mut self.outcome).await;
+        self.latency = self.send_time.elapsed();
+        outcome.expect("a pending record is discarded only after the commit task has ended")
     }
 }
 
@@ -127,6 +148,7 @@ struct Committer {
     last_transaction_number: u64,
     /// Finished segments that no applied record has sealed yet.
     unsealed_segments: Vec<SegmentId>,
+    drain_limit: DrainLimit,
 }
 
 /// Commits the transactions of one client id. Never returns.
@@ -139,6 +161,7 @@ pub(crate) async fn run_commits(shared: Arc<Shared>) {
         tree: None,
         last_transaction_number: 0,
         unsealed_segments: Vec::new(),
+        drain_limit: DrainLimit::default(),
     };
     loop {
         let transaction = wait_for_transaction(&shared).await;
@@ -158,7 +181,7 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
                 state.prefetch_segments();
                 if remaining.is_zero()
                     || state.items.open().is_commit_requested
-                    || state.items.open().is_full(shared.settings())
+                    || state.items.is_open_transaction_full(shared.settings())
                 {
                     match state.freeze_transaction() {
                         Some(transaction) => return transaction,
@@ -177,15 +200,12 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
 }
 
 /// Freezes the open transaction when its commit is requested and can be pipelined after `previous`.
-async fn wait_for_pipelined_transaction(
-    shared: &Shared,
-    previous: &Commit,
-    max_bytes: u64,
-) -> Arc<FrozenTransaction> {
+async fn wait_for_pipelined_transaction(shared: &Shared, previous: &Commit) -> Arc<FrozenTransaction> {
     loop {
         {
             let mut state = shared.state.lock();
-            if state.items.open().is_commit_requested && previous.permits_pipelining(&state.items, max_bytes)
+            if state.items.open().is_commit_requested
+                && previous.permits_pipelining(&state.items, shared.settings())
             {
                 shared.metrics.pipelined_commits.inc();
                 return state.freeze_transaction().expect("a pipelined transaction has changes");
@@ -219,24 +239,23 @@ impl Committer {
                 Ok(record) => Ok(self.finish_attempt(&commit, record, &mut next).await),
                 Err(error) => Err(error),
             };
-            match (result, &mut next) {
-                (Ok(CommitOutcome::Applied { .. }), _) => continue,
-                // The data blocks belong to no tree, so the next record can publish them as they are.
-                (Ok(CommitOutcome::TreeFinalized), None) => {}
-                (failure, pipelined) => {
-                    if let Some(pipelined) = pipelined {
-                        if let Ok(record) = &mut pipelined.record {
-                            let outcome = record.wait_for_outcome().await;
-                            assert_eq!(
-                                Some(&outcome),
-                                failure.as_ref().ok(),
-                                "a pipelined record was not refused"
-                            );
-                        }
-                        commit.transactions.append(&mut pipelined.commit.transactions);
-                    }
-                    self.discard_attempt(&mut commit, failure.err()).await;
+            // The data blocks belong to no tree, so the next record can publish them as they are.
+            let mut can_keep_data = match result {
+                Ok(CommitOutcome::Applied { .. }) => continue,
+                Ok(outcome) => outcome == CommitOutcome::TreeFinalized,
+                Err(_) => false,
+            };
+            if let Some(mut pipelined) = next.take() {
+                if let Ok(record) = &mut pipelined.record {
+                    let outcome = record.wait_for_outcome().await;
+                    assert_eq!(Some(&outcome), result.as_ref().ok(), "a pipelined record was not refused");
+                    commit.data.append_blocks(pipelined.commit.data);
                 }
+                can_keep_data &= pipelined.record.is_ok();
+                commit.transactions.append(&mut pipelined.commit.transactions);
+            }
+            if !can_keep_data {
+                self.discard_attempt(&mut commit, result.err()).await;
             }
             self.shared.metrics.commit_retries.inc();
             self.abandon_tree();
@@ -271,7 +290,7 @@ impl Committer {
         let outcome = tokio::select! {
             biased;
             outcome = record.wait_for_outcome() => outcome,
-            transaction = wait_for_pipelined_transaction(&shared, commit, MAX_PIPELINED_BYTES), if self.can_extend_tree() => {
+            transaction = wait_for_pipelined_transaction(&shared, commit), if self.can_extend_tree() => {
                 let finish = async {
                     let outcome = record.wait_for_outcome().await;
                     if is_applied(outcome) {
@@ -290,7 +309,7 @@ impl Committer {
             tokio::select! {
                 biased;
                 () = &mut finish => {}
-                transaction = wait_for_pipelined_transaction(&shared, commit, u64::MAX) => {
+                transaction = wait_for_pipelined_transaction(&shared, commit) => {
                     *pipelined = Some(futures::join!(finish, self.start_commit(transaction)).1);
                 }
             }
@@ -299,6 +318,7 @@ impl Committer {
     }
 
     fn record_outcome(&mut self, record: &SentRecord, outcome: CommitOutcome) {
+        self.drain_limit.add_record_latency(record.latency);
         if let CommitOutcome::Applied { tree_id } = outcome {
             self.tree.get_or_insert(LogTree {
                 id: tree_id,
@@ -355,8 +375,9 @@ impl Committer {
         let settings = shared.settings();
         let &FrozenTransaction { sequence, time, .. } = commit.get_last_transaction();
         let mut data = std::mem::take(&mut commit.data);
+        let (start_time, needs_data_writes) = (Instant::now(), data.writes.is_none());
         let changes = commit.list_changes();
-        if data.writes.is_none() {
+        if needs_data_writes {
             for &(key, change) in &changes {
                 if let Some(contents) = change.build_block_contents(key, settings) {
                     let block = self.data_writer.write_block(contents.clone()).await?;
@@ -400,8 +421,21 @@ impl Committer {
         let first_sequence = commit.transactions[0].sequence;
         let record =
             PendingRecord { message, transaction_number, first_sequence, sequence, items: items.clone() };
-        let outcome = shared.state.lock().send_record(record);
-        Ok(SentRecord { items, root, log_bytes, sealed_segments: self.unsealed_segments.clone(), outcome })
+        let (mut state, send_time) = (shared.state.lock(), Instant::now());
+        if needs_data_writes {
+            let payload_bytes =
+                commit.transactions.iter().map(|frozen| frozen.contents.compute_payload_bytes()).sum();
+            state.set_drain_limit(self.drain_limit.add_write(payload_bytes, send_time - start_time));
+        }
+        Ok(SentRecord {
+            outcome: state.send_record(record),
+            sealed_segments: self.unsealed_segments.clone(),
+            latency: Duration::ZERO,
+            items,
+            root,
+            log_bytes,
+            send_time,
+        })
     }
 }
 

@@ -35,6 +35,7 @@ pub(crate) use self::transaction::{FrozenChanges, FrozenTransaction, OpenTransac
 pub(crate) use self::value::{Value, choose_newer_time, decode_directory_time, validate_value};
 use self::views::ViewCache;
 pub(crate) use self::views::ViewSlot;
+use crate::drain_limit::INITIAL_LIMIT_BYTES;
 use crate::keys::{
     MAX_SHARD_COUNT, Sharding, get_required_range, get_spanned_inodes, iter_protected_ranges, parse_item_key,
 };
@@ -52,6 +53,8 @@ pub(crate) struct Items {
     /// Lacks `open_growth`.
     open: OpenTransaction,
     open_growth: CachePadded<SharedGrowth>,
+    /// The [`DrainLimit`](crate::drain_limit::DrainLimit) on the payload of `open`.
+    drain_limit_bytes: u64,
     /// At most two, oldest first.
     frozen: VecDeque<Arc<FrozenTransaction>>,
     views: ViewCache,
@@ -71,6 +74,7 @@ impl Items {
         Self {
             open: OpenTransaction::default(),
             open_growth: CachePadded::default(),
+            drain_limit_bytes: INITIAL_LIMIT_BYTES,
             frozen: VecDeque::new(),
             views: ViewCache::new(view_bytes, sharding),
             sharding,
@@ -82,6 +86,20 @@ impl Items {
 
     pub fn open(&self) -> &OpenTransaction {
         &self.open
+    }
+
+    pub fn set_drain_limit(&mut self, limit_bytes: u64) {
+        self.drain_limit_bytes = limit_bytes;
+    }
+
+    /// Whether the open transaction stays within the drain limit after it has spent `added_credit`.
+    pub fn fits_drain_limit(&self, added_credit: [i64; 3]) -> bool {
+        self.open.compute_payload_bytes().saturating_add_signed(added_credit.iter().sum())
+            <= self.drain_limit_bytes
+    }
+
+    pub fn is_open_transaction_full(&self, settings: &Settings) -> bool {
+        self.open.is_full(settings) || !self.fits_drain_limit([0; 3])
     }
 
     pub fn open_growth(&self) -> &SharedGrowth {

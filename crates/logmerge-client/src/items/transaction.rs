@@ -84,8 +84,13 @@ pub(crate) struct OpenTransaction {
 }
 
 impl OpenTransaction {
+    /// Approximately the bytes that its commit sends to each store.
+    pub fn compute_payload_bytes(&self) -> u64 {
+        self.credit.iter().sum()
+    }
+
     pub fn compute_size_bytes(&self) -> u64 {
-        self.credit.iter().sum::<u64>() + self.change_count as u64 * CHANGE_OVERHEAD_BYTES
+        self.compute_payload_bytes() + self.change_count as u64 * CHANGE_OVERHEAD_BYTES
     }
 
     pub fn is_full(&self, settings: &Settings) -> bool {

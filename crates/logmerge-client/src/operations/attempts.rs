@@ -39,7 +39,7 @@ impl Operation<'_> {
         if is_successful {
             let cost = self.compute_cost();
             if let StateAccess::Exclusive(state) = &self.state {
-                if !self.writes.is_empty() && state.items.open().is_full(self.shared.settings()) {
+                if !self.writes.is_empty() && state.items.is_open_transaction_full(self.shared.settings()) {
                     return Err(Blocker::FullTransaction);
                 }
                 if let Some(kind) = state.credit.find_shortage(cost) {

@@ -33,6 +33,7 @@ impl Operation<'_> {
             || size_bytes <= self.shared.settings().dirty_limit.as_u64()
                 && !items.open().log.is_full(self.shared.settings())
                 && items.open().fits_commit_record(total.change_count)
+                && items.fits_drain_limit(total.credit)
                 && credit.is_ample(cost, total.credit);
         if !is_reserved {
             items.open_growth().add_growth(self.compute_reservation(-1, cost));
@@ -68,7 +69,7 @@ impl Operation<'_> {
         }
         if let StateAccess::Exclusive(state) = &mut self.state {
             state.collect_operation_totals();
-            if state.items.open().is_full(settings) {
+            if state.items.is_open_transaction_full(settings) {
                 state.request_commit();
             }
             state.prefetch_credit(cost);

@@ -19,6 +19,13 @@ impl State {
         }
     }
 
+    pub fn set_drain_limit(&mut self, limit_bytes: u64) {
+        self.items.set_drain_limit(limit_bytes);
+        if !self.items.fits_drain_limit([0; 3]) {
+            self.request_commit();
+        }
+    }
+
     /// Returns a handle that is committed once every completed operation is.
     pub fn start_commit(&mut self) -> TransactionHandle {
         self.process.replay_gate.get_last_transaction().unwrap_or_else(|| self.start_own_commit())

@@ -9,6 +9,7 @@ mod pipelined_commits;
 mod reads;
 mod sessions;
 mod shards;
+mod streaming;
 
 use std::time::Duration;
 

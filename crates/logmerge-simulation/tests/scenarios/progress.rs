@@ -39,8 +39,11 @@ fn cut_off_holder_of_the_last_credit_causes_no_enospc() {
             (start_client_process(simulation, CUT_OFF_HOST).await, connect_client(cluster).await);
         holder.create_dir("holder").await.unwrap();
         writer.create_dir("writer").await.unwrap();
-        holder.write("holder/first", "").await.unwrap();
-        holder.commit().await.unwrap();
+        // Only a client that has seen fast stores lets its transactions take all credit.
+        for size_bytes in [3 << 20, 8 << 20, 0] {
+            holder.write("holder/first", vec![1; size_bytes]).await.unwrap();
+            holder.commit().await.unwrap();
+        }
         ClientFault::PartitionFromStores.start_fault(simulation, CUT_OFF_HOST);
         // The write stops when the holder has all credit.
         timeout(LEASE / 2, holder.write("holder/large", vec![1; 64 << 20])).await.unwrap_err();
