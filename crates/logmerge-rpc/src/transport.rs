@@ -10,7 +10,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use logmerge_format::StoreId;
 use logmerge_runtime::{
-    ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener, TaskThread,
+    ByteStream, ClusterConfig, ConfigError, Counter, Environment, StreamListener, TaskPool, TaskThread,
 };
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -454,6 +454,22 @@ impl Incoming {
             }
         });
         resume_panic(AbortOnDropHandle::new(task).await);
+    }
+
+    /// Like [`Self::serve_on_thread`], as a task of `pool`.
+    pub async fn serve_in_pool<F: Future<Output = ()> + Send + 'static>(
+        mut self,
+        pool: &TaskPool,
+        serve: impl FnOnce(Self) -> F,
+    ) {
+        let result = {
+            let _runtime_guard = pool.enter_home_runtime();
+            self.stream.stream.get_mut().0.move_to_current_runtime()
+        };
+        match result {
+            Ok(()) => pool.run_task(serve(self)).await,
+            Err(error) => tracing::warn!(%error, "move connection to its pool failed"),
+        }
     }
 
     pub fn into_channel<Tx: Serialize, Rx: DeserializeOwned>(self) -> (Sender<Tx>, Receiver<Rx>) {

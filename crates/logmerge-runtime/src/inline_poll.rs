@@ -9,6 +9,8 @@ use std::task::{Context, Poll, Wake, Waker};
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
+use crate::task_pool::spawn_beside_caller;
+
 type BoxedFuture = Pin<Box<dyn Future<Output = ()> + Send>>;
 
 thread_local! {
@@ -52,7 +54,7 @@ impl Wake for InlineWaker {
 /// Spawns a task whose future [`poll_woken_futures`] may also poll.
 pub fn spawn_pollable(future: impl Future<Output = ()> + Send + 'static) {
     let future = Arc::new(Mutex::new(Some(Box::pin(future) as BoxedFuture)));
-    tokio::spawn(async move {
+    spawn_beside_caller(async move {
         let task_waker = std::future::poll_fn(|context| Poll::Ready(context.waker().clone())).await;
         let waker = Waker::from(Arc::new(InlineWaker { future: Arc::downgrade(&future), task_waker }));
         std::future::poll_fn(|_| poll_optional_future(&mut future.lock(), &waker)).await;

@@ -17,6 +17,7 @@ mod settings;
 pub mod simulated;
 mod system;
 mod system_disk;
+mod task_pool;
 
 pub use address::*;
 pub use cluster_version::*;
@@ -29,6 +30,7 @@ pub use lock_timeouts::*;
 pub use metrics::*;
 pub use settings::*;
 pub use system_disk::*;
+pub use task_pool::TaskPool;
 
 /// A hash map whose iteration order is the same in every run.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

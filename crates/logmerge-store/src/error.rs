@@ -12,6 +12,8 @@ pub enum StoreError {
     Disk(io::Error),
     #[error(transparent)]
     Listen(io::Error),
+    #[error("start thread failed: {0}")]
+    StartThread(io::Error),
 }
 
 impl From<io::Error> for StoreError {

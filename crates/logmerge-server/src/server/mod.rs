@@ -28,7 +28,7 @@ use logmerge_rpc::messages::{ClientMessage, HostSpec, ServerId, ServerMessage};
 use logmerge_rpc::{
     Incoming, Listener, ServerClient, Service, StreamReceiver, StreamSender, Transport, resume_panic,
 };
-use logmerge_runtime::{ClusterConfig, Disk, TaskThread};
+use logmerge_runtime::{ClusterConfig, Disk, TaskPool, TaskThread};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
@@ -87,6 +87,8 @@ struct Node {
     /// Set before `leader`, which waits for the verification of the generation.
     witnesses: RwLock<Weak<Witnesses>>,
     leader_started: Notify,
+    /// Runs the direct sessions, and the calls to the witnesses that their commits wait for.
+    session_pool: TaskPool,
     /// Run the leader's side of relayed sessions.
     session_threads: ThreadPool<TaskThread>,
     /// Run the follower's side of relayed sessions, each with its own connection to the leader.
@@ -162,6 +164,7 @@ impl Server {
             let node = Arc::new(Node {
                 shard_host: ShardHost::new(context.clone()).map_err(ServerFailure::StartThread)?,
                 context,
+                session_pool: TaskPool::start(executor, "sessions").map_err(ServerFailure::StartThread)?,
                 session_threads: ThreadPool::start(executor, "sessions", follower_count * relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,
                 relay_threads: ThreadPool::start(executor, "relay", relay_thread_count)
@@ -282,8 +285,10 @@ impl Node {
                 leader.extend_revocations_during_store_outages(&witnesses),
             )
         };
-        futures::try_join!(witnesses.maintain_records(), self.monitor_store_reachability(&witnesses), serve)
-            .map(drop)
+        let recording_witnesses = witnesses.clone();
+        let maintain_records =
+            self.session_pool.run_task(async move { recording_witnesses.maintain_records().await });
+        futures::try_join!(maintain_records, self.monitor_store_reachability(&witnesses), serve).map(drop)
     }
 
     async fn lead_terms(self: Arc<Self>, disk: Arc<dyn Disk>) {
@@ -331,8 +336,12 @@ impl Node {
                     .await;
             }
             Service::Session => {
-                let (sender, receiver) = incoming.into_channel();
-                self.serve_session(StreamSender::Direct(sender), StreamReceiver::Direct(receiver)).await;
+                let node = self.clone();
+                let serve = async move |incoming: Incoming| {
+                    let (sender, receiver) = incoming.into_channel();
+                    node.serve_session(StreamSender::Direct(sender), StreamReceiver::Direct(receiver)).await;
+                };
+                incoming.serve_in_pool(&self.session_pool, serve).await;
             }
             Service::RelayedSession => {
                 let relay = self.relay_threads.acquire_thread();

@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_rpc::Incoming;
 use logmerge_rpc::messages::{HostId, ShardId};
-use logmerge_runtime::{Environment, TaskThread};
+use logmerge_runtime::{Environment, TaskPool, TaskThread};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
@@ -53,6 +53,8 @@ pub(crate) struct ShardHost {
     reports_built: Notify,
     /// Sends the reports, so that a burst of lock work does not make the host seem down.
     report_thread: TaskThread,
+    /// Runs the clients' connections, and the watcher that wakes them.
+    pool: TaskPool,
     /// Notified when a map or a fence in the replicated state is to take effect at once.
     pub(super) state_change_awaited: Notify,
     /// The last id in the newest map whose shards have started.
@@ -75,6 +77,7 @@ impl ShardHost {
             reports_built: Notify::new(),
             pending_reports: Mutex::new((Vec::new(), Instant::now())),
             report_thread: environment.executor.start_thread("shard-reports")?,
+            pool: TaskPool::start(environment.executor, "shards")?,
             context,
         }))
     }
@@ -90,11 +93,13 @@ impl ShardHost {
             shards.active.values().for_each(|(shard, _)| shard.stop());
         });
         let [reporting_host, watching_host] = [self.clone(), self.clone()];
+        let watch_outcomes = async move { watching_host.outcomes.run(&watching_host.context.state).await };
+        let pool = self.pool.clone();
         let tasks = [
             self.report_thread.handle().spawn(async move {
                 futures::join!(reporting_host.follow_leader(), reporting_host.send_reports());
             }),
-            tokio::spawn(async move { watching_host.outcomes.run(&watching_host.context.state).await }),
+            tokio::spawn(async move { pool.run_task(watch_outcomes).await }),
         ];
         tokio::select! {
             biased;
@@ -104,8 +109,9 @@ impl ShardHost {
         }
     }
 
-    pub async fn serve_client(&self, incoming: Incoming) {
-        serve_client(self, incoming).await;
+    pub async fn serve_client(self: &Arc<Self>, incoming: Incoming) {
+        let host = self.clone();
+        incoming.serve_in_pool(&self.pool, async move |incoming| serve_client(&host, incoming).await).await;
     }
 
     pub async fn serve_server(&self, incoming: Incoming) {

@@ -21,7 +21,7 @@ use futures::future::BoxFuture;
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::{MIN_ROLLBACK_EPOCH_INCREMENT, ServerRequest, ServerResponse};
 use logmerge_rpc::{Listener, ServerClient, Transport};
-use logmerge_runtime::{Counter, Disk, Environment, run_blocking};
+use logmerge_runtime::{Counter, Disk, Environment, TaskPool, run_blocking};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -195,7 +195,7 @@ async fn load_state(
 }
 
 /// Returns when the index has to be loaded again or the store has to stop, after closing the storage.
-async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener) {
+async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener, pool: &TaskPool) {
     let mut tasks = JoinSet::new();
     tasks.spawn(reconcile::run_reconciliation(state.clone()));
     tasks.spawn(witness::record_positions(state.clone()));
@@ -206,7 +206,7 @@ async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener) {
     tokio::select! {
         biased;
         () = state.reload_requested.notified() => {}
-        () = service::serve_connections(state.clone(), listener) => {}
+        () = service::serve_connections(state.clone(), listener, pool) => {}
     }
     tasks.shutdown().await;
     state.storage.run_blocking(BlockStorage::close).await;
@@ -232,12 +232,14 @@ impl StoreNode {
             let listener = transport.listen(&options.address).await.map_err(StoreError::Listen)?;
             let mut listener = listener.with_store_id(options.store_id);
             let (current_state, state) = watch::channel(load_state(&transport, &disk, &options, None).await?);
+            let pool = TaskPool::start(transport.environment().executor, "connections")
+                .map_err(StoreError::StartThread)?;
             let mut tasks = JoinSet::new();
             tasks.spawn(async move {
                 loop {
                     let state = current_state.borrow().clone();
                     let witness = state.witness.clone();
-                    run_tasks(state, &mut listener).await;
+                    run_tasks(state, &mut listener, &pool).await;
                     if let Some(reason) = current_state.borrow().stop_reason.lock().take() {
                         return StoreError::Refused(reason);
                     }

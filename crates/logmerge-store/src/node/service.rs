@@ -5,7 +5,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use logmerge_format::BlockId;
-use logmerge_rpc::{Listener, Role, Service};
+use logmerge_rpc::{Incoming, Listener, Role, Service};
+use logmerge_runtime::TaskPool;
 use tokio::task::JoinSet;
 
 use super::NodeState;
@@ -19,22 +20,24 @@ const MAX_CONCURRENT_REQUESTS: usize = 128;
 /// A last resort, since a reader hedges.
 const READ_PROGRESS_TIMEOUT_LEASES: u32 = 30;
 
-pub(super) async fn serve_connections(state: Arc<NodeState>, listener: &mut Listener) {
+pub(super) async fn serve_connections(state: Arc<NodeState>, listener: &mut Listener, pool: &TaskPool) {
     let mut connections = JoinSet::new();
     loop {
         let incoming = listener.accept().await;
         while connections.try_join_next().is_some() {}
-        let state = state.clone();
+        let (state, pool) = (state.clone(), pool.clone());
         connections.spawn(async move {
-            if incoming.service == Service::Witness {
-                return incoming.serve_requests(1, |request| state.handle_witness_request(request)).await;
-            }
-            let role = incoming.role;
-            incoming
-                .serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, role, request))
-                .await;
+            incoming.serve_in_pool(&pool, |incoming| serve_connection(state, incoming)).await
         });
     }
+}
+
+async fn serve_connection(state: Arc<NodeState>, incoming: Incoming) {
+    if incoming.service == Service::Witness {
+        return incoming.serve_requests(1, |request| state.handle_witness_request(request)).await;
+    }
+    let role = incoming.role;
+    incoming.serve_requests(MAX_CONCURRENT_REQUESTS, |request| handle_request(&state, role, request)).await;
 }
 
 fn check_id_count(id_count: usize, max_count: usize) -> Result<(), RequestError> {
