@@ -14,6 +14,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [lock-transfer](lock-transfer.md) | A release carries items and related locks | 6.0 to 2.9 leader packets per `churn` file, simulated | Reworked by hand-off |
 | [first-lookup](first-lookup.md) | Send the release with the commit record | One round trip less | Yes |
 | [pipelined-commits](pipelined-commits.md) | Two commit records in flight | First lookup p99 from 18 to 12 ms, simulated | Yes |
+| [drain-limit](drain-limit.md) | Transactions bounded by the time to write them | A remote `stat` beside a stream at 1 Gbit/s from 1.7 to 0.15 s | Yes |
 | [lock-messages](lock-messages.md) | A directory's attributes move with its name | A tenth fewer messages; a quarter was expected | Yes |
 | [name-prefixes](name-prefixes.md) | Lock names with a common prefix as one range | 0.96 to 0.02 messages per create | Yes |
 | [hand-off](hand-off.md) | An item cache at the shard, and learned footprints | Simulated workflows 1.2 to 3.9x faster; far less on one real host | Yes. Idle commits were deleted |
