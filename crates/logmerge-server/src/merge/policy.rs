@@ -19,6 +19,9 @@ pub(super) const MAX_SPLICE_PARENTS: usize = 64;
 /// After this many failed attempts of one task the round is planned again, which frees all unspliced output and
 /// rebuilds the intermediate trees. Stores do not repair either, since they are unpublished.
 pub(super) const MAX_TASK_FAILURES: u32 = 5;
+/// The worker of a busy mount gets little CPU time. If one in 20 is starved, a round of 500 tasks waits for one in 70%
+/// of the rounds with two attempts for each task, and in 0.3% with four.
+pub(super) const MAX_RUNNING_ATTEMPTS: usize = 4;
 
 fn compute_free_bytes(state: &ClusterState) -> u64 {
     state.get_capacity_bytes().saturating_sub(state.get_used_bytes())
@@ -116,8 +119,11 @@ impl Timeouts {
         self.lease / 40 * (1 << failure_count.min(MAX_TASK_FAILURES))
     }
 
-    /// The age at which an attempt is slow, given the longest duration of a completed attempt in its plan.
-    pub fn get_duplicate_delay(self, longest_duration: Option<Duration>) -> Duration {
-        longest_duration.map_or(self.lease / 4, |duration| (2 * duration).max(self.lease / 10))
+    /// The age at which the newest of a task's `running_count` attempts is slow, given the mean duration of the
+    /// completed attempts in its plan. It doubles with each attempt, since the task may just be large.
+    pub fn get_duplicate_delay(self, mean_duration: Option<Duration>, running_count: usize) -> Duration {
+        let first_delay =
+            mean_duration.map_or(self.lease / 4, |duration| (4 * duration).max(self.lease / 10));
+        first_delay * (1 << (running_count - 1))
     }
 }

@@ -1,6 +1,6 @@
 //! The tasks of one plan and their attempts. Does no I/O.
 //!
-//! - A task has at most two running attempts. The first result wins, and ends the other attempt.
+//! - A task has at most `MAX_RUNNING_ATTEMPTS` running attempts. The first result wins, and ends the others.
 //! - Every attempt that ends without a result in the table is returned once by `take_abandoned_attempts`.
 //! - Tasks start in key order, so few parents are started and unspliced. Each is charged its stored bytes, the
 //!   most that its rewritten leaves can take. One parent may always be started, so a round always advances.
@@ -15,7 +15,7 @@ use logmerge_merge::{ParentPlan, PlannedTask};
 use logmerge_rpc::messages::{AttemptResult, MergeTarget, MergeTask, RewritePolicy};
 use tokio::time::Instant;
 
-use super::policy::{MAX_SPLICE_PARENTS, Timeouts};
+use super::policy::{MAX_RUNNING_ATTEMPTS, MAX_SPLICE_PARENTS, Timeouts};
 
 struct ParentEntry {
     node: Option<NodeRef>,
@@ -67,7 +67,7 @@ pub(super) struct TaskTable {
     queued_tasks: BTreeSet<usize>,
     /// Failed tasks, by the time at which they are queued again.
     delayed_tasks: BTreeSet<(Instant, usize)>,
-    /// Tasks whose only running attempt is slow.
+    /// Tasks whose newest running attempt is slow.
     slow_tasks: BTreeSet<usize>,
     completed_parents: BTreeSet<usize>,
     /// Whether a completed parent has waited since before the last tick.
@@ -75,7 +75,9 @@ pub(super) struct TaskTable {
     unspliced_parent_count: usize,
     pinned_parents: OrdSet<BlockId>,
     charged_bytes: u64,
-    longest_duration: Option<Duration>,
+    completed_count: u32,
+    /// Of the completed attempts.
+    total_duration: Duration,
     abandoned_attempts: Vec<(AttemptId, &'static str)>,
     /// `None` if each task starts as soon as a worker is idle.
     pub pacing: Option<Pacing>,
@@ -200,8 +202,9 @@ impl TaskTable {
     /// Records the result of a running attempt.
     pub fn complete_attempt(&mut self, attempt_id: AttemptId, result: AttemptResult, now: Instant) {
         let RunningAttempt { task_index, start_time, .. } = self.remove_attempt(attempt_id);
-        self.longest_duration = self.longest_duration.max(Some(now - start_time));
-        if let Some(&other_id) = self.tasks[task_index].running_ids.first() {
+        self.completed_count += 1;
+        self.total_duration += now - start_time;
+        while let Some(&other_id) = self.tasks[task_index].running_ids.first() {
             self.abandon_attempt(other_id, "superseded");
         }
         self.store_result(task_index, (attempt_id, result));
@@ -230,13 +233,15 @@ impl TaskTable {
 
     /// Expires attempts, finds slow ones, and queues the failed tasks that are due.
     pub fn handle_tick(&mut self, now: Instant, timeouts: Timeouts) {
-        let duplicate_delay = timeouts.get_duplicate_delay(self.longest_duration);
+        let mean_duration = self.total_duration.checked_div(self.completed_count);
         let mut expired_ids = Vec::new();
         for (attempt_id, attempt) in &self.running_attempts {
+            let running_ids = &self.tasks[attempt.task_index].running_ids;
             if now - attempt.report_time >= timeouts.lease {
                 expired_ids.push(*attempt_id);
-            } else if now - attempt.start_time >= duplicate_delay
-                && self.tasks[attempt.task_index].running_ids.len() == 1
+            } else if running_ids.last() == Some(attempt_id)
+                && running_ids.len() < MAX_RUNNING_ATTEMPTS
+                && now - attempt.start_time >= timeouts.get_duplicate_delay(mean_duration, running_ids.len())
             {
                 self.slow_tasks.insert(attempt.task_index);
             }

@@ -162,7 +162,10 @@ impl Fixture {
 
     /// Polls for a task and makes its output durable, but does not report it.
     pub async fn execute_next_task(&self) -> (Assignment, AttemptResult) {
-        let assignment = self.poll_task().await.expect("a task is queued");
+        self.execute_assignment(self.poll_task().await.expect("a task is queued")).await
+    }
+
+    pub async fn execute_assignment(&self, assignment: Assignment) -> (Assignment, AttemptResult) {
         self.blocks.refresh_map().await.unwrap();
         let mut writer = create_attempt_writer(self.blocks.clone(), assignment.segment_id, EmptyAllocator);
         let options = MergeOptions::from(&self.cluster.config().settings);

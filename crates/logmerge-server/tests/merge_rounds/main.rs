@@ -92,6 +92,26 @@ async fn slow_task_is_handed_out_twice_and_the_first_result_wins() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn task_of_three_starved_workers_is_completed_by_a_fourth() {
+    let mut fixture = Fixture::start_with_items(create_options()).await;
+    fixture.start_round([5]).await;
+    let (mut assignments, start) = (Vec::<Assignment>::new(), tokio::time::Instant::now());
+    while assignments.len() < 4 {
+        assert!(start.elapsed() < 4 * LEASE, "too few attempts (attempt_count={})", assignments.len());
+        assignments.extend(fixture.poll_task().await);
+        for assignment in &assignments {
+            assert!(fixture.send_report(assignment.attempt_id, AttemptReport::Running).await);
+        }
+    }
+    let completion = fixture.execute_assignment(assignments.pop().unwrap()).await;
+    assert!(fixture.send_completion(&completion).await);
+    for Assignment { attempt_id, .. } in assignments {
+        assert!(!fixture.send_report(attempt_id, AttemptReport::Running).await);
+    }
+    fixture.merge_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
 async fn attempts_of_a_task_alternate_between_dedicated_and_mount_workers() {
     let mut fixture = Fixture::start_with_items(create_options()).await;
     fixture.start_round([5]).await;
