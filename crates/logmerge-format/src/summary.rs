@@ -1,5 +1,7 @@
 //! The summary of a commit's keys, from which the server builds the log index and plans merge tasks.
 
+use std::ops::RangeInclusive;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
@@ -95,6 +97,17 @@ pub enum SummaryEntry {
 }
 
 impl SummaryEntry {
+    /// The inodes, or the directory, whose items the entry describes. A run must be valid.
+    #[inline]
+    pub fn get_inode_span(&self) -> RangeInclusive<InodeNumber> {
+        match *self {
+            Self::Inodes(run) | Self::FilteredInodes(run, _) => {
+                run.first..=InodeNumber(run.first.0 + u64::from(run.inode_count - 1))
+            }
+            Self::Name { directory, .. } | Self::Time { directory, .. } => directory..=directory,
+        }
+    }
+
     pub fn get_inodes(&self) -> Option<(InodeRun, ItemFilter)> {
         match *self {
             Self::Inodes(run) => Some((run, ItemFilter::ALL)),
@@ -161,7 +174,7 @@ impl CommitSummary {
     }
 }
 
-/// Encodes each inode number and each time as its difference from the one before. Every server receives every summary, so
+/// Encodes each inode number and each time as its difference from the one before. Every voter receives every summary, so
 /// their size limits the commit rate.
 mod delta_encoding {
     use serde::{Deserializer, Serializer};

@@ -1,8 +1,8 @@
-//! The state that a voting or non-voting replica has applied.
+//! The state that a replica has applied.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use logmerge_rpc::messages::RaftPosition;
 use logmerge_runtime::{ClusterVersion, Counter, Environment};
@@ -14,8 +14,8 @@ use tokio::sync::watch;
 use tokio::time::Instant;
 
 use crate::StateMachine;
-use crate::feed::RecentEntries;
 use crate::generations::Generations;
+use crate::restart_rule::LogPosition;
 use crate::state_lock::StateLock;
 use crate::storage::decode_value;
 use crate::types::{
@@ -33,6 +33,26 @@ pub(crate) struct AppliedState<S> {
     pub generations: Generations,
 }
 
+/// Identifies the state after a Raft entry.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AppliedEntry {
+    /// See [`StateReader::applied_index`].
+    pub applied_index: u64,
+    pub position: RaftPosition,
+    /// Two states with the same nonce are of one history.
+    pub generation_nonce: u64,
+}
+
+impl<S> AppliedState<S> {
+    fn get_last_entry(&self) -> AppliedEntry {
+        let position = to_position(self.meta.last_log_id);
+        let generation_nonce = self.generations.get_nonce(position.generation());
+        AppliedEntry { applied_index: self.command_count, position, generation_nonce }
+    }
+}
+
+type StateObserver<S> = Box<dyn Fn(&mut S, AppliedEntry) + Send + Sync>;
+
 /// The outputs of the commands of one entry.
 pub(crate) struct BatchOutputs<S: StateMachine> {
     pub term: u64,
@@ -40,21 +60,20 @@ pub(crate) struct BatchOutputs<S: StateMachine> {
 }
 
 pub(crate) struct ReplicaState<S> {
-    applied: StateLock<AppliedState<S>>,
+    pub applied: StateLock<AppliedState<S>>,
     /// `AppliedState::command_count`, for readers that do not take the lock.
-    applied_index: AtomicU64,
+    pub applied_index: AtomicU64,
     /// Of the entry that is being applied, or else of the last one.
-    committed_position: Mutex<RaftPosition>,
+    pub committed_position: Mutex<RaftPosition>,
     index_changes: watch::Sender<u64>,
-    /// Has each entry before it is applied, so it continues every clone of `applied`.
-    pub recent_entries: RecentEntries,
     cluster_version: Arc<ClusterVersion>,
+    observer: OnceLock<StateObserver<S>>,
     command_count: Counter,
     batch_count: Counter,
-    busy_nanos: Counter,
+    pub busy_nanos: Counter,
 }
 
-impl<S: StateMachine> ReplicaState<S> {
+impl<S: Default> ReplicaState<S> {
     pub fn new(environment: &Environment) -> Self {
         let metrics = &environment.metrics;
         Self {
@@ -62,8 +81,8 @@ impl<S: StateMachine> ReplicaState<S> {
             applied_index: AtomicU64::new(0),
             committed_position: Mutex::default(),
             index_changes: watch::Sender::new(0),
-            recent_entries: RecentEntries::new(&environment.settings),
             cluster_version: environment.cluster_version.clone(),
+            observer: OnceLock::new(),
             command_count: metrics.register_metric("raft_applied_commands", "Commands applied"),
             batch_count: metrics
                 .register_metric("raft_applied_batches", "Raft entries with commands applied"),
@@ -84,6 +103,17 @@ impl<S: StateMachine> ReplicaState<S> {
         reader: impl FnOnce(&AppliedState<S>) -> T + Send + 'static,
     ) -> T {
         self.applied.read_async(reader).await
+    }
+
+    pub fn publish_index(&self) {
+        self.index_changes.send_replace(self.applied_index.load(Ordering::Acquire));
+    }
+}
+
+impl<S: StateMachine> ReplicaState<S> {
+    fn notify_observer(&self, applied: &mut AppliedState<S>) {
+        let entry = applied.get_last_entry();
+        self.observer.get().inspect(|observer| observer(&mut applied.state, entry));
     }
 
     /// Calls `end_term` under the lock if `entry` is blank.
@@ -120,6 +150,7 @@ impl<S: StateMachine> ReplicaState<S> {
                     end_term();
                 }
             }
+            self.notify_observer(applied);
         });
         Ok(None)
     }
@@ -156,6 +187,7 @@ impl<S: StateMachine> ReplicaState<S> {
                 outputs.push(applied.state.apply(applied.command_count, command));
                 self.applied_index.store(applied.command_count, Ordering::Release);
             }
+            self.notify_observer(applied);
             Some(outputs)
         });
         let Some(outputs) = outputs else { return Ok(None) };
@@ -178,27 +210,46 @@ impl<S: StateMachine> ReplicaState<S> {
         _ = self.cluster_version.observe_version(applied.state.get_version(), "the snapshot");
         let replaced = self.applied.write(|current| {
             end_term();
-            self.recent_entries.reset(applied.meta.last_log_id);
             *self.committed_position.lock() = to_position(applied.meta.last_log_id);
             self.applied_index.store(applied.command_count, Ordering::Release);
-            std::mem::replace(current, applied)
+            let replaced = std::mem::replace(current, applied);
+            self.notify_observer(current);
+            replaced
         });
         self.publish_index();
         replaced
-    }
-
-    fn publish_index(&self) {
-        self.index_changes.send_replace(self.applied_index.load(Ordering::Acquire));
     }
 }
 
 /// Reads a replica's applied state, which has only committed commands and may be arbitrarily old. Cheap to clone.
 ///
 /// A closure that reads the state delays the next command, and must not read the state again.
-#[derive(Clone)]
 pub struct StateReader<S>(pub(crate) Arc<ReplicaState<S>>);
 
+impl<S> Clone for StateReader<S> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
 impl<S: StateMachine> StateReader<S> {
+    /// Calls `observer` under the write lock: now, after each entry that may have changed the state, and after a snapshot has
+    /// replaced it. It must change nothing that is serialized. Panics if there is an observer.
+    pub fn set_observer(&self, observer: impl Fn(&mut S, AppliedEntry) + Send + Sync + 'static) {
+        self.0.applied.write(|applied| {
+            assert!(self.0.observer.set(Box::new(observer)).is_ok(), "the state already has an observer");
+            self.0.notify_observer(applied);
+        });
+    }
+
+    /// Like [`Self::read`], and also passes the last entry, which is applied whole.
+    pub fn read_with_entry<T>(&self, reader: impl FnOnce(&S, AppliedEntry) -> T) -> T {
+        let applied = self.0.read();
+        reader(&applied.state, applied.get_last_entry())
+    }
+}
+
+impl<S: Default> StateReader<S> {
     /// The `log_index` of the last applied command. It falls when a voter takes a new Raft id and reloads its snapshot.
     pub fn applied_index(&self) -> u64 {
         self.0.applied_index.load(Ordering::Acquire)
@@ -209,15 +260,10 @@ impl<S: StateMachine> StateReader<S> {
         *self.0.committed_position.lock()
     }
 
-    /// The value is [`Self::applied_index`], and changes once for each Raft entry.
-    pub fn watch_applied_index(&self) -> watch::Receiver<u64> {
-        self.0.index_changes.subscribe()
-    }
-
     /// Returns when [`Self::applied_index`] has reached `index`. Cancel-safe.
     pub async fn wait_for_index(&self, index: u64) {
         if self.applied_index() < index {
-            let mut changes = self.watch_applied_index();
+            let mut changes = self.0.index_changes.subscribe();
             changes.wait_for(|_| self.applied_index() >= index).await.expect("the reader owns the sender");
         }
     }

@@ -64,7 +64,6 @@ impl<S: StateMachine> RaftStateMachine<Types> for Applier<S> {
     {
         let mut chunks = entries.try_ready_chunks(MAX_CHUNK_ENTRIES);
         while let Some(chunk) = chunks.try_next().await.map_err(|error| error.1)? {
-            self.shared.applied.recent_entries.append_entries(chunk.iter().map(|(entry, _)| entry));
             if chunk.iter().map(|(entry, _)| count_command_bytes(entry)).sum::<usize>() <= MAX_INLINE_BYTES {
                 self.apply_entries(chunk)?;
             } else {

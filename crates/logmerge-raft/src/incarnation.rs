@@ -340,7 +340,7 @@ impl<S: StateMachine> Incarnation<S> {
             {
                 let _ = node.raft.trigger().purge_log(log_id.index).await;
             }
-            let next_index = self.shared.applied.recent_entries.get_last_log_id().next_index();
+            let next_index = self.shared.applied.committed_position.lock().index + 1;
             let uncommitted_bytes = node.log.count_bytes_from(next_index);
             if new_bytes >= limit_bytes + uncommitted_bytes || is_unreadable {
                 let _ = node.raft.trigger().snapshot().await;

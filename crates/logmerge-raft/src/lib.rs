@@ -1,12 +1,12 @@
 //! Replicated state machine with a restart rule that tolerates old disks.
 //!
 //! A [`Replica`] runs on every server. The leader's replica hands out a [`Leadership`], through which commands
-//! are proposed. [`restart_rule`] explains how a server returns after a restart. A [`NonVotingReplica`] follows the
-//! committed commands of any other replica.
+//! are proposed. [`restart_rule`] explains how a server returns after a restart. A [`FollowedState`] is derived from
+//! the applied state of a replica, on a process that has no log.
 
 mod applied_state;
 mod applier;
-mod feed;
+mod followed_state;
 mod formation;
 mod generations;
 mod incarnation;
@@ -26,8 +26,8 @@ mod types;
 mod upgrade;
 mod version_change;
 
-pub use applied_state::StateReader;
-pub use feed::{FeedSource, NonVotingReplica};
+pub use applied_state::{AppliedEntry, StateReader};
+pub use followed_state::FollowedState;
 pub use leadership::{Leadership, ServerHealth};
 pub use log_gaps::LogGaps;
 use logmerge_format::Version;

@@ -17,7 +17,7 @@ use crate::incarnation::{Incarnation, ProbeRound};
 use crate::network::{Connection, Peers};
 use crate::recovery::RecoveryState;
 use crate::storage::{DataDirectory, Identity, Storage, check_disk, format_disk};
-use crate::{FeedSource, Leadership, ReplicaError, StateMachine, StateReader, peer_service};
+use crate::{Leadership, ReplicaError, StateMachine, StateReader, peer_service};
 
 pub(crate) struct ReplicaMetrics {
     pub leader_terms: Counter,
@@ -49,7 +49,6 @@ pub(crate) struct Shared<S: StateMachine> {
     raft_thread: TaskThread,
     pub apply_thread: TaskThread,
     pub applied: Arc<ReplicaState<S>>,
-    feed_source: Arc<FeedSource<S>>,
     incarnation: Mutex<Option<Arc<Incarnation<S>>>>,
     leadership: Mutex<Option<Leadership<S>>>,
     leadership_started: Notify,
@@ -216,8 +215,6 @@ impl<S: StateMachine> Replica<S> {
         let shared = Arc::new(Shared {
             raft_thread: start_thread("raft")?,
             apply_thread: executor.start_priority_thread("apply").map_err(convert_error)?,
-            feed_source: FeedSource::start(transport.environment(), StateReader(applied.clone()))
-                .map_err(convert_error)?,
             identity,
             metrics: ReplicaMetrics::register(&transport.environment().metrics),
             peers: Arc::new(Peers::new(transport, disk)),
@@ -254,10 +251,6 @@ impl<S: StateMachine> Replica<S> {
 
     pub fn get_state_reader(&self) -> StateReader<S> {
         StateReader(self.0.shared.applied.clone())
-    }
-
-    pub fn feed_source(&self) -> &Arc<FeedSource<S>> {
-        &self.0.shared.feed_source
     }
 
     /// Returns the server index of the last known leader.

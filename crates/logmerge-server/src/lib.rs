@@ -8,5 +8,5 @@ mod server;
 mod session;
 mod shards;
 
-pub use logmerge_state::{ClusterState, Command, Output};
+pub use logmerge_state::{ClusterState, Command, HostState, Output, ShardServerState};
 pub use server::{Server, ServerFailure, ShardServer};

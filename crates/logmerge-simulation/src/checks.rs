@@ -102,12 +102,19 @@ pub async fn assert_clean_and_reclaimable(cluster: &TestCluster) {
 
 /// I5.
 async fn assert_server_states_equal(cluster: &TestCluster) {
-    let servers = cluster.list_nodes().into_iter().filter(|node| {
-        matches!(node, NodeId::Server(_) | NodeId::ShardServer(_)) && cluster.is_running(*node)
-    });
+    let nodes = cluster.list_nodes().into_iter().filter(|node| cluster.is_running(*node));
+    let servers = nodes.clone().filter(|node| matches!(node, NodeId::Server(_)));
+    let shard_servers = nodes.filter(|node| matches!(node, NodeId::ShardServer(_)));
     for _ in 0..100 {
         let states: Vec<_> = servers.clone().map(|node| cluster.get_server_state(node)).collect();
-        if states.iter().all(|state| state.applied_index() == states[0].applied_index()) {
+        let parts: Vec<_> = shard_servers
+            .clone()
+            .map(|node| cluster.find_shard_server_state(node).unwrap_or_default())
+            .collect();
+        if states.iter().all(|state| state.applied_index() == states[0].applied_index())
+            && parts.iter().all(|part| part.is_comparable(&states[0]) && part.get_index_bytes() == 0)
+        {
+            parts.iter().for_each(|part| assert_eq!(part.find_difference(&states[0]), None));
             let encodings: Vec<_> =
                 states.iter().map(|state| postcard::to_vec(state).expect("encode")).collect();
             return assert!(
@@ -117,5 +124,5 @@ async fn assert_server_states_equal(cluster: &TestCluster) {
         }
         sleep(cluster.config().settings.lease / 20).await;
     }
-    panic!("the servers' applied indexes differ");
+    panic!("the servers' applied indexes differ, or a shard server keeps dead rows");
 }

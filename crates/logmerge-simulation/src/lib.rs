@@ -9,6 +9,7 @@
 mod checks;
 mod clients;
 mod faults;
+mod feeds;
 mod fences;
 mod history;
 mod lock_workload;
@@ -90,6 +91,7 @@ pub fn run_seed_with_predictor(seed: u64, lock_predictor: LockPredictorKind) -> 
         tokio::select! {
             biased;
             never = history.shortages.sample_forever(scheduler, cluster) => never,
+            never = feeds::compare_states_forever(cluster) => never,
             report = Box::pin(run_phases(simulation, seed, random)) => report,
         }
     })

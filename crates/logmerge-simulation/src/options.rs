@@ -70,7 +70,6 @@ pub(crate) fn generate_options(seed: u64, random: &mut Random) -> ClusterOptions
         seed,
         server_count: choose_value(random, &[3, 3, 3, 5]),
         store_count: choose_value(random, &[3, 3, 3, 4, 5]),
-        // With more than four, some get the log through a relay.
         shard_server_count: [0, 1, 0, 2, 0, 0, 6][(seed % 7) as usize],
         worker_count: random.random_range(1..=3),
         // The reserves leave about 1 MiB of 30.

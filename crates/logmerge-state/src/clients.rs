@@ -58,6 +58,13 @@ impl Clients {
         self.registered.get_mut(&client_id)?.active_tree.take()
     }
 
+    /// See [`crate::HostState::find_applied_transactions`].
+    pub fn find_applied_transactions(&self, client_id: ClientId) -> Option<std::ops::RangeInclusive<u64>> {
+        let Client { last_applied_transaction: last_number, applied_run_length, .. } =
+            *self.registered.get(&client_id)?;
+        Some(last_number + 1 - applied_run_length.max(1)..=last_number)
+    }
+
     /// Inode numbers can outrun the floor, since each client takes a whole group. So they rise by its increment.
     pub fn skip_ids(&mut self, previous_floor: u64, id_floor: u64) {
         self.last_client_id = self.last_client_id.max(ClientId(id_floor));
@@ -122,17 +129,8 @@ impl ClusterState {
         }
     }
 
-    /// Returns numbers of the client's records that have all applied, up to the last that has.
-    pub fn get_applied_transactions(&self, client_id: ClientId) -> std::ops::RangeInclusive<u64> {
-        let last_number = self.get_last_applied_transaction(client_id);
-        let run_length =
-            self.clients.registered.get(&client_id).map_or(0, |client| client.applied_run_length);
-        last_number + 1 - run_length.max(1)..=last_number
-    }
-
-    /// Changes with each registration and fence.
-    pub fn get_registration_version(&self) -> (ClientId, usize) {
-        (self.clients.last_client_id, self.clients.registered.len())
+    pub(super) fn last_client_id(&self) -> ClientId {
+        self.clients.last_client_id
     }
 
     pub fn max_sequence(&self) -> Sequence {
@@ -173,6 +171,7 @@ impl ClusterState {
             sealed_end_id: SegmentId(0),
         };
         self.clients.registered.insert(client_id, client);
+        self.changes.record_registration(client_id);
         let raft_index = self.applied_index;
         tracing::info!(target: EVENT_TARGET, event = "register", raft_index, client_id = client_id.0, name);
         Ok(client_id)
@@ -183,6 +182,7 @@ impl ClusterState {
         let last_applied_transaction = self.get_last_applied_transaction(client_id);
         self.freeze_active_tree(client_id);
         self.ledger.seal_writer(Writer::Client(client_id));
+        self.changes.record_fence(client_id);
         let clients = &mut self.clients;
         clients.registered.remove(&client_id);
         clients.fenced.insert(client_id, last_applied_transaction);
@@ -218,7 +218,7 @@ impl ClusterState {
     pub(super) fn apply_commit(
         &mut self,
         client_id: ClientId,
-        record: &CommitRecord,
+        record: CommitRecord,
     ) -> Result<CommitOutcome, String> {
         let Client { last_outcome, last_applied_transaction, .. } = self.clients.registered[&client_id];
         // The first of two outstanding records. If it was refused, the second has the same outcome.
@@ -247,18 +247,19 @@ impl ClusterState {
             {
                 refusal
             }
-            _ => self.check_commit(client_id, record)?,
+            _ => self.check_commit(client_id, &record)?,
         };
         if matches!(outcome, CommitOutcome::Applied { .. })
-            && self.enforce_cut_limit(record)
+            && self.enforce_cut_limit(&record)
             && record.base_tree.is_some()
         {
             outcome = CommitOutcome::TreeFinalized;
         }
-        if let CommitOutcome::Applied { tree_id } = outcome {
-            self.publish_commit(client_id, tree_id, record);
-        }
         self.clients.registered[&client_id].last_outcome = Some((record.transaction_number, outcome));
+        if let CommitOutcome::Applied { tree_id } = outcome {
+            self.publish_commit(client_id, tree_id, &record);
+            self.changes.record_commit(client_id, tree_id, record);
+        }
         Ok(outcome)
     }
 

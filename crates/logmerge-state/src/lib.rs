@@ -11,6 +11,8 @@
 
 mod clients;
 mod digest;
+mod feed;
+mod host_state;
 mod ledger;
 mod limits;
 mod lock_history;
@@ -39,6 +41,8 @@ use logmerge_rpc::messages::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::feed::{EntryChanges, FeedFilter, FeedUpdate, IndexPage, PageRequest, ShardServerState};
+pub use self::host_state::{HostState, Registrations};
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
 pub use self::limits::{CutLimit, Limits};
 pub use self::lock_history::{LockGrant, LockHistory, LockHistoryCommand};
@@ -50,6 +54,7 @@ pub use self::round::{
 };
 pub use self::shard_map::ShardLayout;
 pub use self::shard_map::build_next_map;
+pub use self::shard_servers::ShardServers;
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
 
 /// The `tracing` target of the events that the history checker reads.
@@ -190,7 +195,9 @@ pub struct ClusterState {
     pub main_root: Option<NodeRef>,
     pub round: RoundState,
     shard_map: Arc<ShardMap>,
-    shard_servers: shard_servers::ShardServers,
+    pub shard_servers: ShardServers,
+    #[serde(skip)]
+    changes: feed::ChangeRecorder,
     /// Clients may have cached the items of a discarded tree node.
     pub needs_discard_fence: bool,
     limits: Limits,
@@ -274,7 +281,7 @@ impl ClusterState {
             }
             Command::FenceClient { client_id } => return Ok(self.fence_client(client_id)),
             Command::Commit { client_id, record } => {
-                return self.apply_commit(client_id, &record).map(Output::Committed);
+                return self.apply_commit(client_id, *record).map(Output::Committed);
             }
             Command::AllocateSegments { client_id } => {
                 return Ok(Output::Segments(self.allocate_client_segments(client_id)));

@@ -6,7 +6,7 @@ use imbl::OrdMap;
 use logmerge_rpc::messages::ServerId;
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Limits};
+use super::Limits;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Registration {
@@ -16,14 +16,14 @@ struct Registration {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(super) struct ShardServers {
+pub struct ShardServers {
     registered: OrdMap<ServerId, Registration>,
     next_id: ServerId,
 }
 
 impl ShardServers {
     /// Replaces the registration of an earlier process at `address`.
-    pub fn register_server(
+    pub(crate) fn register_server(
         &mut self,
         address: &str,
         process_nonce: u64,
@@ -52,31 +52,31 @@ impl ShardServers {
         Ok(server_id)
     }
 
-    pub fn remove_server(&mut self, server_id: ServerId) {
+    pub(crate) fn remove_server(&mut self, server_id: ServerId) {
         self.registered.remove(&server_id);
     }
 
     /// A shard server may have applied lost commands. It discards its state when it registers again.
-    pub fn remove_all_servers(&mut self, id_floor: u64) {
+    pub(crate) fn remove_all_servers(&mut self, id_floor: u64) {
         *self = Self { registered: OrdMap::new(), next_id: self.next_id.max(ServerId(id_floor)) };
     }
-}
 
-impl ClusterState {
-    /// Returns the id and address of each registered shard server, oldest first.
-    pub fn get_shard_servers(&self) -> impl Iterator<Item = (ServerId, &str)> {
-        self.shard_servers
-            .registered
-            .iter()
-            .map(|(server_id, registration)| (*server_id, &*registration.address))
+    /// Changes with each registration and removal.
+    pub(crate) fn get_version(&self) -> (u64, usize) {
+        (self.next_id.0, self.registered.len())
     }
 
-    pub fn get_shard_server_address(&self, server_id: ServerId) -> Option<&str> {
-        Some(&self.shard_servers.registered.get(&server_id)?.address)
+    /// Returns the id and address of each registered shard server, oldest first.
+    pub fn iter_servers(&self) -> impl Iterator<Item = (ServerId, &str)> {
+        self.registered.iter().map(|(server_id, registration)| (*server_id, &*registration.address))
+    }
+
+    pub fn is_registered(&self, server_id: ServerId) -> bool {
+        self.registered.contains_key(&server_id)
     }
 
     /// False in a state that precedes the registration.
-    pub fn is_shard_server_removed(&self, server_id: ServerId) -> bool {
-        server_id < self.shard_servers.next_id && !self.shard_servers.registered.contains_key(&server_id)
+    pub fn is_removed(&self, server_id: ServerId) -> bool {
+        server_id < self.next_id && !self.is_registered(server_id)
     }
 }

@@ -18,7 +18,8 @@ use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, Store
 use logmerge_rpc::{ClusterCredentials, Credentials, Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Metrics, Settings, StoreConfig};
-use logmerge_server::{ClusterState, Command, Server, ServerFailure, ShardServer};
+pub use logmerge_server::HostState;
+use logmerge_server::{ClusterState, Command, Server, ServerFailure, ShardServer, ShardServerState};
 use logmerge_store::{StoreNode, StoreOptions};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -381,13 +382,19 @@ impl TestCluster {
         NodeId::Server(self.get_status().await.leader.expect("only the leader answers GetStatus"))
     }
 
-    /// Returns the state that a running server or shard server has applied.
+    /// Returns the state that a running server has applied.
     pub fn get_server_state(&self, node: NodeId) -> ClusterState {
         match self.processes.lock().get(&node) {
             Some((Process::Server(server), _)) => server.replica().read(ClusterState::clone),
-            Some((Process::ShardServer(server), _)) => server.get_state().unwrap_or_default(),
             _ => panic!("node is not a running server (node={node:?})"),
         }
+    }
+
+    /// Returns `None` unless `node` is a running shard server that has registered.
+    pub fn find_shard_server_state(&self, node: NodeId) -> Option<ShardServerState> {
+        let processes = self.processes.lock();
+        let (Process::ShardServer(server), _) = processes.get(&node)? else { return None };
+        server.get_state()
     }
 
     /// Returns a running server that considers itself the leader, without a request.

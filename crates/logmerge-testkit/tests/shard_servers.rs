@@ -1,11 +1,11 @@
-//! Shard servers join, follow the Raft log, fail and leave.
+//! Shard servers join, follow their feeds, fail and leave.
 
 use std::time::Duration;
 
-use logmerge_rpc::messages::{ClusterStatus, ServerCondition, ServerId, ShardServerStatus};
+use logmerge_rpc::messages::{ClusterStatus, ServerCondition, ShardServerStatus};
 use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const LATENCY: Duration = Duration::from_millis(1);
 
@@ -35,12 +35,13 @@ fn list_shard_servers(cluster: &TestCluster) -> Vec<NodeId> {
     nodes
 }
 
-/// Returns a shard server that is the source of another one.
-async fn find_relay(cluster: &TestCluster) -> NodeId {
+/// Returns a follower that is the source of a shard server.
+async fn find_feeding_follower(cluster: &TestCluster) -> NodeId {
     let status = cluster.get_status().await;
-    let is_source = |id: ServerId| status.shard_servers.iter().any(|server| server.source == Some(id));
-    let mut nodes = list_shard_servers(cluster).into_iter();
-    nodes.find(|node| is_source(find_server(&status, *node).unwrap().id)).expect("a shard server relays")
+    let mut source_indexes = status.shard_servers.iter().filter_map(|server| server.source?.voter_index());
+    NodeId::Server(
+        source_indexes.find(|index| Some(*index) != status.leader).expect("a follower is a source"),
+    )
 }
 
 async fn commit_entries(cluster: &TestCluster, entry_count: u64) {
@@ -53,23 +54,24 @@ async fn commit_entries(cluster: &TestCluster, entry_count: u64) {
 async fn list_lagging_servers(cluster: &TestCluster) -> Vec<NodeId> {
     commit_entries(cluster, 1).await;
     sleep(LATENCY * 3).await;
-    let encode_state = |node| postcard::to_vec(&cluster.get_server_state(node)).unwrap();
-    let expected = encode_state(cluster.find_leader().unwrap());
-    list_shard_servers(cluster).into_iter().filter(|node| encode_state(*node) != expected).collect()
+    let expected = cluster.get_server_state(cluster.find_leader().unwrap());
+    let is_lagging =
+        |node: &NodeId| cluster.find_shard_server_state(*node).unwrap().find_difference(&expected).is_some();
+    list_shard_servers(cluster).into_iter().filter(is_lagging).collect()
 }
 
 #[tokio::test(start_paused = true)]
-async fn leader_sends_each_entry_to_fourteen_of_thirty_shard_servers_and_sends_no_snapshot() {
+async fn leader_sends_each_entry_to_sixteen_of_thirty_shard_servers_and_no_snapshot_for_a_restart() {
     let cluster = start_cluster(30, Settings::default()).await;
     let leader = cluster.wait_for_leader().await;
     let read_counters =
         || ["feed_sent_entries", "feed_sent_snapshots"].map(|name| read_counter(&cluster, leader, name));
     let [entry_count, snapshot_count] = read_counters();
     commit_entries(&cluster, 100).await;
-    assert_eq!(read_counters(), [entry_count + 14 * 100, snapshot_count]);
+    assert_eq!(read_counters(), [entry_count + 16 * 100, snapshot_count]);
     assert_eq!(list_lagging_servers(&cluster).await, []);
 
-    let node = find_relay(&cluster).await;
+    let node = NodeId::ShardServer(0);
     let old_id = find_server(&cluster.get_status().await, node).unwrap().id;
     cluster.restart_node(node).await;
     let status = cluster
@@ -81,21 +83,21 @@ async fn leader_sends_each_entry_to_fourteen_of_thirty_shard_servers_and_sends_n
 }
 
 #[tokio::test(start_paused = true)]
-async fn slow_relay_loses_its_subscribers_before_they_count_as_slow() {
+async fn slow_follower_loses_its_subscribers_before_they_count_as_slow() {
     let cluster = start_cluster(24, Settings::default()).await;
-    let relay = find_relay(&cluster).await;
-    cluster.network().set_send_delay(&relay.to_host(), Duration::from_millis(100));
+    let follower = find_feeding_follower(&cluster).await;
+    cluster.network().set_send_delay(&follower.to_host(), Duration::from_millis(100));
     assert_ne!(list_lagging_servers(&cluster).await, []);
+    let end_time = Instant::now() + cluster.config().settings.lease;
     cluster
         .wait_for_status(|status| {
-            let mut others =
-                status.shard_servers.iter().filter(|server| server.address != relay.to_address());
-            assert!(others.all(|server| server.condition == ServerCondition::Ready), "status={status:#?}");
-            find_server(status, relay).unwrap().condition == ServerCondition::Slow
+            let mut conditions = status.shard_servers.iter().map(|server| server.condition);
+            assert!(conditions.all(|condition| condition == ServerCondition::Ready), "status={status:#?}");
+            Instant::now() > end_time
         })
         .await;
     assert_eq!(list_lagging_servers(&cluster).await, []);
-    cluster.network().set_send_delay(&relay.to_host(), Duration::ZERO);
+    cluster.network().set_send_delay(&follower.to_host(), Duration::ZERO);
     cluster.wait_until_healthy().await;
 }
 
@@ -140,11 +142,10 @@ async fn isolated_shard_server_catches_up_or_rejoins_under_a_new_id() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn drained_relay_is_removed_after_its_subscribers_have_moved() {
+async fn drained_shard_server_is_removed_and_delays_no_other() {
     let cluster = start_cluster(24, Settings::default()).await;
-    let relay @ NodeId::ShardServer(index) = find_relay(&cluster).await else { unreachable!() };
-    cluster.drain_shard_server(index).await;
+    cluster.drain_shard_server(0).await;
     assert_eq!(list_lagging_servers(&cluster).await, []);
     let status = cluster.get_status().await;
-    assert!(status.healthy && find_server(&status, relay).is_none(), "status={status:#?}");
+    assert!(status.healthy && find_server(&status, NodeId::ShardServer(0)).is_none(), "status={status:#?}");
 }

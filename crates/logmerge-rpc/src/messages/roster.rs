@@ -68,8 +68,8 @@ pub struct ServerProbe {
     /// The answer waits, for at most `max_wait`, until the server has applied this index.
     pub applied_index: u64,
     pub max_wait: Duration,
-    /// The server from which a shard server gets the Raft log, and the leader's address for it.
-    pub feed_source: Option<(ServerId, String)>,
+    /// The voter from which a shard server gets its feed.
+    pub feed_source_index: Option<u32>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

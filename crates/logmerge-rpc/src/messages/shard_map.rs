@@ -39,7 +39,8 @@ pub struct ShardKey {
 }
 
 /// Fibonacci hashing, which spreads consecutive groups evenly.
-fn hash_group(group: InodeGroup) -> u16 {
+#[inline]
+pub fn hash_group(group: InodeGroup) -> u16 {
     (group.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16
 }
 
@@ -113,8 +114,8 @@ impl ShardMap {
 /// The keys of one shard. The default is all keys.
 #[derive(Clone, Debug, Default)]
 pub struct ShardKeys {
-    start: ShardKey,
-    end: Option<ShardKey>,
+    pub start: ShardKey,
+    pub end: Option<ShardKey>,
 }
 
 impl ShardKeys {

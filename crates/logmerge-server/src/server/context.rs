@@ -2,12 +2,12 @@
 
 use std::sync::Arc;
 
-use logmerge_raft::StateReader;
 use logmerge_rpc::messages::{ServerError, ServerId, ServerProbe, ServerProbeAnswer, ShardLoad};
 use logmerge_rpc::{Forwarder, Incoming, Transport};
 use logmerge_runtime::{Counter, Gauge, Metrics};
+use logmerge_state::HostState;
 
-use crate::ClusterState;
+use super::HostStateReader;
 
 /// The figures of [`ShardLoad`], which a server's lock shards keep current.
 pub(crate) struct ShardLoadCounters {
@@ -41,7 +41,7 @@ impl ShardLoadCounters {
 pub(crate) struct ServerContext {
     pub transport: Transport,
     pub server_id: ServerId,
-    pub state: StateReader<ClusterState>,
+    pub state: HostStateReader,
     pub load: Arc<ShardLoadCounters>,
     forwarder: Arc<Forwarder>,
     get_leader_index: Arc<dyn Fn() -> Option<u32> + Send + Sync>,
@@ -51,7 +51,7 @@ impl ServerContext {
     pub(super) fn new(
         transport: Transport,
         server_id: ServerId,
-        state: StateReader<ClusterState>,
+        state: HostStateReader,
         get_leader_index: impl Fn() -> Option<u32> + Send + Sync + 'static,
     ) -> Self {
         let load = Arc::new(ShardLoadCounters::register(&transport.environment().metrics));
@@ -65,8 +65,9 @@ impl ServerContext {
     }
 
     pub(super) async fn serve_tunnel(&self, incoming: Incoming) {
-        let list_addresses =
-            |state: &ClusterState| state.get_shard_servers().map(|(_, address)| address.to_owned()).collect();
+        let list_addresses = |state: &dyn HostState| {
+            state.shard_servers().iter_servers().map(|(_, address)| address.to_owned()).collect()
+        };
         self.forwarder.serve_tunnel(incoming, self.state.read_async(list_addresses).await).await;
     }
 

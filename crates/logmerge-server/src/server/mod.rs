@@ -3,6 +3,7 @@
 mod block_verification;
 mod context;
 mod health;
+mod host_state_reader;
 mod leader;
 mod limits;
 mod relay;
@@ -34,13 +35,14 @@ use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
 
 pub(crate) use self::context::ServerContext;
+pub(crate) use self::host_state_reader::HostStateReader;
 use self::leader::Leader;
 use self::relay::RelayThread;
 pub(crate) use self::roster::{Member, Roster};
 pub use self::shard_server::ShardServer;
 use self::threads::ThreadPool;
 pub(crate) use self::witnesses::Witnesses;
-use crate::shards::ShardHost;
+use crate::shards::{FeedSource, ShardHost};
 use crate::{ClusterState, Command};
 
 /// A replay is verified up to the last digest: all but the last second of the log, at the default lease.
@@ -83,6 +85,7 @@ struct Node {
     replica: Replica<ClusterState>,
     context: ServerContext,
     shard_host: Arc<ShardHost>,
+    feed_source: Arc<FeedSource>,
     leader: RwLock<Option<Arc<Leader>>>,
     /// Set before `leader`, which waits for the verification of the generation.
     witnesses: RwLock<Weak<Witnesses>>,
@@ -158,11 +161,13 @@ impl Server {
             let context = ServerContext::new(
                 transport.clone(),
                 server_id,
-                replica.get_state_reader(),
+                HostStateReader::Voter(replica.get_state_reader()),
                 get_leader_index,
             );
             let node = Arc::new(Node {
                 shard_host: ShardHost::new(context.clone()).map_err(ServerFailure::StartThread)?,
+                feed_source: FeedSource::start(transport.environment(), replica.get_state_reader())
+                    .map_err(ServerFailure::StartThread)?,
                 context,
                 session_pool: TaskPool::start(executor, "sessions").map_err(ServerFailure::StartThread)?,
                 session_threads: ThreadPool::start(executor, "sessions", follower_count * relay_thread_count)
@@ -246,7 +251,7 @@ impl Node {
             let layout = vec![(shards[0].start.clone(), HostSpec { id: self.shard_host.id, address })];
             leadership.propose(Command::SetShardLayout(layout)).await?;
         }
-        let server_ids = Vec::from_iter(state.get_shard_servers().map(|(server_id, _)| server_id));
+        let server_ids = Vec::from_iter(state.shard_servers.iter_servers().map(|(server_id, _)| server_id));
         try_join_all(server_ids.into_iter().map(|id| leadership.propose(Command::RemoveShardServer(id))))
             .await
             .map(drop)
@@ -327,7 +332,7 @@ impl Node {
             Service::Raft => self.replica.serve_peer(incoming).await,
             Service::Shards => self.shard_host.serve_client(incoming).await,
             Service::ShardControl => self.shard_host.serve_server(incoming).await,
-            Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
+            Service::Feed => self.feed_source.serve_subscriber(incoming).await,
             Service::Tunnel => self.context.serve_tunnel(incoming).await,
             Service::Server => {
                 let role = incoming.role;

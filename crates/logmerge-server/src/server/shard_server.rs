@@ -1,18 +1,19 @@
-//! A shard server: a server without a vote or a disk, which follows the committed Raft log and holds lock shards.
+//! A shard server: a server without a vote or a disk, which follows a voter's feed and holds lock shards.
 //!
-//! It registers with the leader, whose probes then tell it where to get the log. When the probes stop, it repeats the
+//! It registers with the leader, whose probes then tell it where to get the feed. When the probes stop, it repeats the
 //! registration. A new id or generation shows that it was removed meanwhile, and it then starts again from an empty state.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use logmerge_raft::NonVotingReplica;
+use logmerge_raft::FollowedState;
 use logmerge_rpc::messages::{
     ServerError, ServerId, ServerProbe, ServerProbeAnswer, ServerRequest, ServerResponse,
 };
 use logmerge_rpc::{Incoming, Listener, Role, RpcError, ServerClient, Service, Transport};
 use logmerge_runtime::TaskThread;
+use logmerge_state::{HostState, ShardServerState};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::JoinSet;
@@ -21,9 +22,8 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::requests::authorize_request;
-use super::{MAX_CONCURRENT_REQUESTS, ServerContext, ServerFailure, accept_connections};
-use crate::ClusterState;
-use crate::shards::ShardHost;
+use super::{HostStateReader, MAX_CONCURRENT_REQUESTS, ServerContext, ServerFailure, accept_connections};
+use crate::shards::{FeedSubscriber, ShardHost};
 
 /// Stops when dropped.
 pub struct ShardServer {
@@ -48,7 +48,7 @@ struct Registration {
     process: Arc<Process>,
     context: ServerContext,
     shard_host: Arc<ShardHost>,
-    replica: NonVotingReplica<ClusterState>,
+    subscriber: FeedSubscriber,
     /// The term and the server index of the latest leader that has sent a probe.
     leader: Arc<Mutex<Option<(u64, u32)>>>,
     probe_received: Notify,
@@ -80,8 +80,11 @@ impl ShardServer {
     }
 
     /// Returns the applied state, or `None` before the first registration.
-    pub fn get_state(&self) -> Option<ClusterState> {
-        Some(self.context.borrow().as_ref()?.state.read(ClusterState::clone))
+    pub fn get_state(&self) -> Option<ShardServerState> {
+        let HostStateReader::ShardServer(state) = self.context.borrow().as_ref()?.state.clone() else {
+            unreachable!("a shard server is no voter")
+        };
+        Some(state.read(ShardServerState::clone))
     }
 
     /// Waits for an error after which the process must exit.
@@ -100,9 +103,11 @@ impl ShardServer {
         let context = self.context.borrow().clone();
         if let Some(ServerContext { state, server_id, transport, .. }) = context {
             let wait_for_removal = async {
-                let mut index_changes = state.watch_applied_index();
-                while !state.read_async(move |state| state.is_shard_server_removed(server_id)).await {
-                    let _ = index_changes.changed().await;
+                let find_next_index = move |state: &dyn HostState| {
+                    (!state.shard_servers().is_removed(server_id)).then(|| state.applied_index() + 1)
+                };
+                while let Some(next_index) = state.read_async(find_next_index).await {
+                    state.wait_for_index(next_index).await;
                 }
             };
             let drain_timeout = transport.environment().settings.lease;
@@ -137,14 +142,15 @@ impl Process {
         let (mut server_id, mut generation_nonce) = self.register_server().await?;
         loop {
             tracing::info!(server_id = server_id.0, "registered as a shard server");
-            let registration = Arc::new(Registration::start(self.clone(), server_id)?);
+            let (registration, feed) =
+                Registration::start(self.clone(), server_id).map_err(ServerFailure::StartThread)?;
             current_context.send_replace(Some(registration.context.clone()));
             let serve_connection = |incoming| registration.clone().serve_connection(incoming);
             let shards = AbortOnDropHandle::new(tokio::spawn(registration.shard_host.clone().run()));
             (server_id, generation_nonce) = tokio::select! {
                 biased;
                 Err(error) = shards => return Err(error.into()),
-                error = registration.replica.wait_for_failure() => return Err(error.into()),
+                Err(error) = feed => return Err(error.into()),
                 new_id = registration.wait_for_new_id(generation_nonce) => new_id?,
                 never = self.leader.clone().repeat_reports(String::new(), move || Some(server_id.into())) => match never {},
                 never = accept_connections(&mut listener, serve_connection) => match never {},
@@ -154,23 +160,33 @@ impl Process {
 }
 
 impl Registration {
-    fn start(process: Arc<Process>, server_id: ServerId) -> Result<Self, ServerFailure> {
+    /// Also returns the task that applies the feed.
+    fn start(
+        process: Arc<Process>,
+        server_id: ServerId,
+    ) -> std::io::Result<(Arc<Self>, AbortOnDropHandle<Infallible>)> {
         let transport = process.transport.clone();
-        let replica = NonVotingReplica::start(transport.clone()).map_err(ServerFailure::StartThread)?;
+        let state = FollowedState::new(transport.environment());
         let leader: Arc<Mutex<Option<(u64, u32)>>> = Arc::default();
         let get_leader_index = {
             let leader = leader.clone();
             move || leader.lock().map(|(_, server_index)| server_index)
         };
-        let context = ServerContext::new(transport, server_id, replica.state().clone(), get_leader_index);
-        Ok(Self {
-            shard_host: ShardHost::new(context.clone()).map_err(ServerFailure::StartThread)?,
-            process,
-            context,
-            replica,
-            leader,
-            probe_received: Notify::new(),
-        })
+        let state_reader = HostStateReader::ShardServer(state.reader().clone());
+        let context = ServerContext::new(transport, server_id, state_reader, get_leader_index);
+        let shard_host = ShardHost::new(context.clone())?;
+        let (subscriber, feed) = FeedSubscriber::start(shard_host.clone(), state)?;
+        Ok((
+            Arc::new(Self {
+                process,
+                context,
+                shard_host,
+                subscriber,
+                leader,
+                probe_received: Notify::new(),
+            }),
+            feed,
+        ))
     }
 
     async fn wait_for_new_id(&self, generation_nonce: u64) -> Result<(ServerId, u64), ServerFailure> {
@@ -196,7 +212,6 @@ impl Registration {
         match incoming.service {
             Service::Shards => self.shard_host.serve_client(incoming).await,
             Service::ShardControl => self.shard_host.serve_server(incoming).await,
-            Service::Feed => self.replica.feed_source().serve_subscriber(incoming).await,
             Service::Tunnel => self.context.serve_tunnel(incoming).await,
             Service::Server => {
                 let (role, registration) = (incoming.role, self.clone());
@@ -230,16 +245,18 @@ impl Registration {
         }
     }
 
-    async fn answer_probe(&self, mut probe: ServerProbe) -> Result<ServerProbeAnswer, ServerError> {
+    async fn answer_probe(&self, probe: ServerProbe) -> Result<ServerProbeAnswer, ServerError> {
         self.context.check_probe(&probe)?;
         {
             let mut leader = self.leader.lock();
             if leader.is_none_or(|(term, _)| term <= probe.term) {
                 *leader = Some((probe.term, probe.leader_index));
                 self.probe_received.notify_one();
-                if let Some((source_id, address)) = probe.feed_source.take() {
-                    let voter_addresses = self.context.transport.server_addresses();
-                    self.replica.set_source(source_id.get_address(&address, voter_addresses).to_owned());
+                let voter_addresses = self.context.transport.server_addresses();
+                if let Some(address) =
+                    probe.feed_source_index.and_then(|index| voter_addresses.get(index as usize))
+                {
+                    self.subscriber.set_source(address.clone());
                 }
             }
         }

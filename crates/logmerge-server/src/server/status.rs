@@ -153,7 +153,7 @@ impl Leader {
             .roster
             .list_members()
             .into_iter()
-            .filter(|member| state.get_shard_server_address(member.id).is_some());
+            .filter(|member| state.shard_servers.is_registered(member.id));
         let statuses =
             members.map(|Member { id, address, condition, feed_source, delay, load }| ShardServerStatus {
                 id,

@@ -66,7 +66,8 @@ struct Node {
 /// Returns the shard servers, the stores and the clients.
 fn list_registered_nodes(state: &ClusterState, is_store_up: impl Fn(StoreId) -> bool) -> Vec<Node> {
     let create_node = |key, name: &str, is_up| Node { key, name: name.to_owned(), is_up };
-    let shard_servers = state.get_shard_servers().map(|(id, address)| create_node(id.into(), address, true));
+    let shard_servers =
+        state.shard_servers.iter_servers().map(|(id, address)| create_node(id.into(), address, true));
     let stores = (state.cluster_map().store_addresses.iter())
         .filter(|(id, _)| state.get_store_membership(**id) != Some(StoreMembership::Removed))
         .map(|(&id, address)| create_node(id.into(), address, is_store_up(id)));

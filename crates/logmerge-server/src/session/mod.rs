@@ -245,7 +245,7 @@ impl SessionService {
         state.set_lock_history(leadership.read(|state| state.lock_history.clone()));
         let context = Arc::new(Context {
             state: Mutex::new(state),
-            cluster_state: server.state.clone(),
+            cluster_state: leadership.state().clone(),
             shards,
             witnesses,
             leases: Mutex::default(),

@@ -13,6 +13,7 @@ use logmerge_rpc::messages::{
     ServerLockMessage, ServerShardMessage, ShardId, StreamStart,
 };
 use logmerge_rpc::{Incoming, Receiver, RpcError, Sender};
+use logmerge_state::HostState;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
@@ -22,7 +23,6 @@ use super::host::ShardHost;
 use super::metrics::LatencySampler;
 use super::shard::Shard;
 use super::validation::{MessageError, validate_message, validate_report};
-use crate::ClusterState;
 use crate::locks::LockStream;
 
 #[derive(Debug, thiserror::Error)]
@@ -73,9 +73,9 @@ impl ShardStream {
 
     async fn apply_held_releases(&mut self, host: &ShardHost) -> Result<(), ConnectionError> {
         let (shard_id, client_id) = (self.shard.id, self.lock_stream.client_id);
-        let read_outcomes = move |state: &ClusterState| {
-            let outcomes = (state.applied_index(), state.get_applied_transactions(client_id));
-            state.shard_map().get_shard(shard_id).map(|_| outcomes)
+        let read_outcomes = move |state: &dyn HostState| {
+            state.shard_map().get_shard(shard_id)?;
+            Some((state.applied_index(), state.find_applied_transactions(client_id)?))
         };
         let outcomes = read_state_at(host, self.shard.get_min_view_index(), read_outcomes).await?;
         let Some((raft_index, applied_numbers)) = outcomes else { return Ok(()) };
@@ -128,14 +128,19 @@ pub(super) async fn serve_client(host: &ShardHost, incoming: Incoming) {
     }
 }
 
-/// Adds what a grant needs from the replicated state.
-fn complete_grant(grant: &mut Grant, state: &ClusterState, max_name_count: usize) {
+/// Adds what a grant needs from the replicated state. Returns `None` if `shard` has moved.
+async fn complete_grant(host: &ShardHost, shard: &Shard, grant: &mut Grant) -> Option<()> {
+    let mut view_index = shard.get_min_view_index();
+    if !grant.unlocked_times.is_empty() {
+        // No release has told this shard of the commits of their writers.
+        view_index = view_index.max(Box::pin(host.leader.fetch_read_index()).await);
+    }
     let times =
         grant.unlocked_times.iter().map(|directory| KeyRange::for_kind(*directory, KeyKind::DirectoryTime));
-    let ranges: Vec<_> = grant.locks.iter().map(|(range, _)| range.clone()).chain(times).collect();
-    grant.view = state.build_view(&ranges, max_name_count);
-    grant.max_sequence = state.max_sequence();
-    grant.time = grant.time.max(state.max_time());
+    let ranges = grant.locks.iter().map(|(range, _)| range.clone()).chain(times).collect();
+    let (view, (max_sequence, max_time)) = host.build_view(shard.id, ranges, view_index).await?;
+    (grant.view, grant.max_sequence, grant.time) = (view, max_sequence, grant.time.max(max_time));
+    Some(())
 }
 
 /// Returns a stream's index and its next event.
@@ -153,7 +158,7 @@ async fn wait_for_stream_event(streams: &mut [ShardStream]) -> (usize, StreamEve
 async fn read_state_at<T: Send + 'static>(
     host: &ShardHost,
     raft_index: u64,
-    reader: impl FnOnce(&ClusterState) -> T + Send + 'static,
+    reader: impl FnOnce(&dyn HostState) -> T + Send + 'static,
 ) -> Result<T, Elapsed> {
     timeout(host.environment().settings.lease, host.context.state.read_at(raft_index, reader)).await
 }
@@ -207,7 +212,7 @@ impl Connection<'_> {
         self.streams.retain(|stream| stream.shard.id != shard_id);
         shard.raise_min_view_index(raft_index);
         let (sender, outgoing) = mpsc::unbounded_channel();
-        let lock_stream = shard.open_stream(start, sender, || host.context.state.read(ClusterState::clone));
+        let lock_stream = shard.open_stream(start, sender, &host.context.state);
         let (lock_stream, (held_releases, revocation_sampler)) =
             (lock_stream.ok_or(ConnectionError::Refused)?, Default::default());
         self.streams.push(ShardStream {
@@ -244,11 +249,12 @@ impl Connection<'_> {
         let ClientShardMessage::Lock(message) = message else { return stream.apply_message(host, message) };
         match message {
             ClientLockMessage::GetView { request_id, range } => {
-                let max_name_count = host.environment().settings.view_names;
-                let build_view =
-                    move |state: &ClusterState| Box::new(state.build_view(&[range], max_name_count));
-                let view = read_state_at(host, stream.shard.get_min_view_index(), build_view).await?;
-                let message = ServerLockMessage::View { request_id, view }.into();
+                let build_view = host.build_view(shard_id, vec![range], stream.shard.get_min_view_index());
+                // The client repeats the request at the successor of a shard that has moved.
+                let Some((view, _)) = timeout(host.environment().settings.lease, build_view).await? else {
+                    return Ok(());
+                };
+                let message = ServerLockMessage::View { request_id, view: Box::new(view) }.into();
                 let position = Some(host.context.state.get_committed_position());
                 return Ok(self.sender.send(&ServerHostMessage::Shard { shard_id, message, position })?);
             }
@@ -277,20 +283,16 @@ impl Connection<'_> {
         if let ServerShardMessage::Lock(ServerLockMessage::Revoke(revocation)) = &message {
             host.metrics.revocation_count.inc();
             stream.revocation_sampler.record_request(revocation.revocation_id);
-        } else if let ServerShardMessage::Lock(ServerLockMessage::Grant(mut grant)) = message {
-            let (settings, request_id, start_time) =
-                (&host.environment().settings, grant.request_id, Instant::now());
-            let (mut view_index, max_name_count) = (stream.shard.get_min_view_index(), settings.view_names);
-            if !grant.unlocked_times.is_empty() {
-                // No release has told this shard of the commits of their writers.
-                view_index =
-                    view_index.max(timeout(settings.lease, Box::pin(host.leader.fetch_read_index())).await?);
+        } else if let ServerShardMessage::Lock(ServerLockMessage::Grant(grant)) = &mut message {
+            let (request_id, start_time) = (grant.request_id, Instant::now());
+            if timeout(host.environment().settings.lease, complete_grant(host, &stream.shard, grant))
+                .await?
+                .is_none()
+            {
+                // The stream's later messages presuppose this grant.
+                self.streams.remove(stream_index);
+                return Ok(());
             }
-            let build_message = move |state: &ClusterState| {
-                complete_grant(&mut grant, state, max_name_count);
-                ServerLockMessage::Grant(grant).into()
-            };
-            message = read_state_at(host, view_index, build_message).await?;
             host.metrics.view_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
             if request_id != 0 {
                 host.metrics.grant_count.inc();

@@ -4,9 +4,10 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use logmerge_format::ClientId;
-use logmerge_rpc::messages::{ClientReport, ContendedDirectory, HostId, ShardId};
+use logmerge_format::{ClientId, KeyRange};
+use logmerge_rpc::messages::{ClientReport, ContendedDirectory, HostId, ShardId, View};
 use logmerge_rpc::{RpcClient, Service};
+use logmerge_state::{IndexPage, PageRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
@@ -39,10 +40,22 @@ pub(super) struct Handover {
     pub reports: Vec<(ClientId, ClientReport)>,
 }
 
+/// Refused unless the leader's map has the shard on that host, which shows that both follow one history.
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct ViewRequest {
+    pub shard_id: ShardId,
+    pub host_id: HostId,
+    pub min_index: u64,
+    pub ranges: Vec<KeyRange>,
+    pub max_name_count: usize,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum LeaderRequest {
     Report { host_id: HostId, applied_index: u64, shards: Vec<ShardReport> },
     GetReadIndex,
+    GetView(ViewRequest),
+    GetIndexPage(PageRequest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -59,6 +72,8 @@ pub(super) enum ControlResponse {
     /// Includes every commit that was acknowledged before the request.
     ReadIndex(u64),
     Handover(Handover),
+    View(View),
+    IndexPage(IndexPage),
 }
 
 pub(super) type ControlClient = RpcClient<ControlRequest, ControlResponse>;
@@ -114,6 +129,10 @@ impl LeaderClient {
         }
     }
 
+    pub async fn wait_before_retry(&self) {
+        tokio::time::sleep(self.lease / 200).await;
+    }
+
     /// Returns an index that includes every commit acknowledged before this call. Concurrent calls share one request.
     pub async fn fetch_read_index(&self) -> u64 {
         let earlier_count = self.started_read_count.load(Ordering::SeqCst);
@@ -122,7 +141,7 @@ impl LeaderClient {
             let number = self.started_read_count.fetch_add(1, Ordering::SeqCst) + 1;
             match self.call_leader(LeaderRequest::GetReadIndex).await {
                 ControlResponse::ReadIndex(read_index) => *last_read = (number, read_index),
-                _ => tokio::time::sleep(self.lease / 200).await,
+                _ => self.wait_before_retry().await,
             }
         }
         last_read.1

@@ -19,7 +19,7 @@ use logmerge_state::{ClusterState, Command, ShardLayout};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
-use super::control::{ControlResponse, LeaderRequest, REPORTS_PER_LEASE, ShardReport};
+use super::control::{ControlResponse, LeaderRequest, REPORTS_PER_LEASE, ShardReport, ViewRequest};
 use super::host::ShardHost;
 use super::load::LoadWindow;
 use super::planner::plan_shards;
@@ -158,6 +158,23 @@ impl ShardCoordinator {
                 Ok(()) => ControlResponse::ReadIndex(self.host.context.state.applied_index()),
                 Err(NotLeader) => ControlResponse::Unavailable,
             },
+            LeaderRequest::GetView(ViewRequest { shard_id, host_id, min_index, ranges, max_name_count }) => {
+                let build_view = move |state: &ClusterState| {
+                    state.shard_map().get_shard(shard_id).filter(|shard| shard.host.id == host_id)?;
+                    Some(ControlResponse::View(state.build_view(&ranges, max_name_count)))
+                };
+                self.leadership
+                    .state()
+                    .read_at(min_index, build_view)
+                    .await
+                    .unwrap_or(ControlResponse::Unavailable)
+            }
+            LeaderRequest::GetIndexPage(request) => {
+                let state = self.leadership.state().read_at(request.min_index, ClusterState::clone).await;
+                let page =
+                    self.host.environment().executor.run_blocking(move || state.read_index_page(request));
+                page.await.map_or(ControlResponse::Unavailable, ControlResponse::IndexPage)
+            }
         }
     }
 

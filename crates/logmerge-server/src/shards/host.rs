@@ -12,6 +12,7 @@ use futures::stream::FuturesUnordered;
 use logmerge_rpc::Incoming;
 use logmerge_rpc::messages::{HostId, ShardId};
 use logmerge_runtime::{Environment, TaskPool, TaskThread};
+use logmerge_state::{HostState, Registrations};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
 use tokio::task::{AbortHandle, JoinSet};
@@ -26,7 +27,6 @@ use super::metrics::ShardMetrics;
 use super::outcomes::OutcomeWatcher;
 use super::recovery::recover_shard;
 use super::shard::Shard;
-use crate::ClusterState;
 use crate::server::ServerContext;
 
 const TICKS_PER_LEASE: u32 = 100;
@@ -161,18 +161,23 @@ impl ShardHost {
     async fn follow_state(self: &Arc<Self>) {
         let (mut applied_index, mut version) = (0, None);
         loop {
-            let get_version =
-                |state: &ClusterState| Some((state.shard_map().raft_index, state.get_registration_version()));
-            let read_changes = move |state: &ClusterState| {
-                (state.applied_index(), (get_version(state) != version).then(|| state.clone()))
+            let get_version = |state: &dyn HostState| {
+                Some((state.shard_map().raft_index, state.get_registration_version()))
+            };
+            let read_changes = move |state: &dyn HostState| {
+                (
+                    state.applied_index(),
+                    (get_version(state) != version)
+                        .then(|| (get_version(state), Registrations::from_state(state))),
+                )
             };
             let changed_state;
             (applied_index, changed_state) =
                 self.context.state.read_at(applied_index + 1, read_changes).await;
-            if let Some(state) = changed_state {
-                version = get_version(&state);
-                self.apply_map(&state);
-                self.list_shards().iter().for_each(|shard| shard.remove_fenced_clients(&state));
+            if let Some((new_version, registrations)) = changed_state {
+                version = new_version;
+                self.apply_map(&registrations);
+                self.list_shards().iter().for_each(|shard| shard.remove_fenced_clients(&registrations));
             }
             // Spares most Raft entries a wake-up.
             let _ = tokio::time::timeout(
@@ -183,8 +188,8 @@ impl ShardHost {
         }
     }
 
-    fn apply_map(self: &Arc<Self>, state: &ClusterState) {
-        let (map, shards) = (state.shard_map(), &mut *self.shards.lock());
+    fn apply_map(self: &Arc<Self>, registrations: &Registrations) {
+        let (map, shards) = (&registrations.shard_map, &mut *self.shards.lock());
         for (_, (shard, recovery)) in shards.active.extract_if(.., |id, _| map.get_shard(*id).is_none()) {
             recovery.abort();
             shard.stop();
@@ -192,7 +197,8 @@ impl ShardHost {
         }
         let last_id = *self.applied_shard_id.borrow();
         for spec in map.shards.iter().filter(|spec| spec.host.id == self.id && spec.id > last_id) {
-            let (host, shard) = (self.clone(), Arc::new(Shard::new(spec.id, state, self.environment())));
+            let (host, shard) =
+                (self.clone(), Arc::new(Shard::new(spec.id, registrations, self.environment())));
             let recovered_shard = shard.clone();
             let recovery =
                 shards.recoveries.spawn(async move { recover_shard(&host, &recovered_shard).await });

@@ -11,6 +11,7 @@ pub(super) struct ShardMetrics {
     pub waiter_count: Gauge,
     pub busy_nanos: Counter,
     pub view_nanos: Counter,
+    pub forwarded_view_count: Counter,
     pub grant_seconds: DurationHistogram,
     pub revocation_seconds: DurationHistogram,
     pub log_wait_nanos: Counter,
@@ -35,6 +36,8 @@ impl ShardMetrics {
                 "lock_view_nanoseconds",
                 "Time that all grants together waited for their views",
             ),
+            forwarded_view_count: metrics
+                .register_metric("lock_forwarded_views", "Views that the leader built for this shard server"),
             grant_seconds: metrics
                 .register_histogram("lock_grant_seconds", "Time from a lock request to its grant, sampled"),
             revocation_seconds: metrics.register_histogram(

@@ -4,6 +4,7 @@
 mod connection;
 mod control;
 mod coordinator;
+mod feed;
 mod held_releases;
 mod host;
 mod load;
@@ -13,7 +14,9 @@ mod planner;
 mod recovery;
 mod shard;
 mod validation;
+mod views;
 
 pub(crate) use self::coordinator::{AwaitedClient, ShardCoordinator};
+pub(crate) use self::feed::{FeedSource, FeedSubscriber};
 pub(crate) use self::host::ShardHost;
 pub(crate) use self::validation::check_request_count;

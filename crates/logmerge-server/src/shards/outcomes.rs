@@ -6,11 +6,11 @@
 use std::sync::Arc;
 
 use logmerge_format::ClientId;
-use logmerge_raft::StateReader;
+use logmerge_state::HostState;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 
-use crate::ClusterState;
+use crate::server::HostStateReader;
 
 struct OutcomeWait {
     client_id: ClientId,
@@ -35,13 +35,14 @@ impl OutcomeWatcher {
         receiver
     }
 
-    pub async fn run(&self, cluster_state: &StateReader<ClusterState>) {
+    pub async fn run(&self, cluster_state: &HostStateReader) {
         loop {
             let waits = self.waits.clone();
-            let take_ended_waits = move |state: &ClusterState| {
+            let take_ended_waits = move |state: &dyn HostState| {
                 let has_ended = |wait: &mut OutcomeWait| {
                     wait.sender.is_closed()
-                        || wait.transaction_number <= state.get_last_applied_transaction(wait.client_id)
+                        || (state.find_applied_transactions(wait.client_id))
+                            .is_some_and(|numbers| wait.transaction_number <= *numbers.end())
                 };
                 (state.applied_index(), Vec::from_iter(waits.lock().extract_if(.., has_ended)))
             };

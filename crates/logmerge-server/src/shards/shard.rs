@@ -13,14 +13,15 @@ use logmerge_rpc::messages::{
     ShardKeys, ShardMap, StreamStart,
 };
 use logmerge_runtime::Environment;
+use logmerge_state::{HostState, Registrations};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::control::{Handover, ShardReport};
 use super::load::LoadSampler;
 use super::validation::{MessageError, check_queue_length, check_request_count};
-use crate::ClusterState;
 use crate::locks::{InodeUserTable, LockRequest, LockStatus, LockStream, LockTable, UNREPORTED_CLIENTS};
+use crate::server::HostStateReader;
 
 #[derive(Clone, Copy, Debug, PartialEq, PartialOrd)]
 pub(super) enum Phase {
@@ -98,22 +99,21 @@ pub(super) struct Shard {
 }
 
 impl Shard {
-    /// A client that registers after `cluster_state` gets a map in which the shard's predecessors are gone.
-    pub fn new(id: ShardId, cluster_state: &ClusterState, environment: &Environment) -> Self {
-        let client_ids = BTreeSet::from_iter(cluster_state.get_clients().map(|client| client.0));
-        let keys = cluster_state.shard_map().get_keys(id);
+    /// A client that registers after `registrations` gets a map in which the shard's predecessors are gone.
+    pub fn new(id: ShardId, registrations: &Registrations, environment: &Environment) -> Self {
+        let keys = registrations.shard_map.get_keys(id);
         let start_time = environment.clock.get_monotonic_time();
         Self {
             id,
-            map: cluster_state.shard_map().clone(),
+            map: registrations.shard_map.clone(),
             keys: keys.clone(),
             locks: Arc::new(LockTable::new(keys, &environment.settings, &environment.metrics, start_time)),
             load: LoadSampler::default(),
             reports_complete: Notify::new(),
-            min_view_index: cluster_state.applied_index().into(),
+            min_view_index: registrations.applied_index.into(),
             is_collecting: true.into(),
             start_time,
-            state: Mutex::new(ShardState::new(client_ids)),
+            state: Mutex::new(ShardState::new(registrations.client_ids.clone())),
         }
     }
 
@@ -150,29 +150,31 @@ impl Shard {
     /// Starts the client's only stream, and replaces its state by its report. Returns `None` if the client is fenced or has a
     /// newer stream, or if the shard has left the map.
     ///
-    /// `get_cluster_state` is called after the previous stream is closed, since until then it could pass on released locks.
+    /// `host_state` is read after the previous stream is closed, since until then it could pass on released locks.
     pub fn open_stream(
         &self,
         StreamStart { client_id, stream_number, mut report }: StreamStart,
         outgoing: mpsc::UnboundedSender<ServerShardMessage>,
-        get_cluster_state: impl FnOnce() -> ClusterState,
+        host_state: &HostStateReader,
     ) -> Option<Arc<LockStream>> {
         self.update_state(|state| {
             if let Some(previous) = state.streams.get(&client_id) {
                 (previous.stream_number < stream_number).then(|| previous.lock_stream.close())?;
             }
             let min_index = self.get_min_view_index();
-            let cluster_state = get_cluster_state();
-            if cluster_state.applied_index() < min_index || !cluster_state.is_registered(client_id) {
-                return None;
-            }
-            cluster_state.shard_map().get_shard(self.id)?;
-            self.raise_min_view_index(cluster_state.applied_index());
-            if !state.client_ids.iter().any(|id| cluster_state.is_registered(*id)) {
+            let read_client = |host_state: &dyn HostState| {
+                let applied_index = Some(host_state.applied_index()).filter(|index| *index >= min_index)?;
+                host_state.shard_map().get_shard(self.id)?;
+                let last_applied = *host_state.find_applied_transactions(client_id)?.end();
+                let is_fenced = |id: &ClientId| host_state.find_applied_transactions(*id).is_none();
+                Some((applied_index, last_applied, state.client_ids.iter().all(is_fenced)))
+            };
+            let (applied_index, last_applied, are_all_fenced) = host_state.read(read_client)?;
+            self.raise_min_view_index(applied_index);
+            if are_all_fenced {
                 state.streams.values().for_each(|fenced| fenced.lock_stream.close());
                 self.locks.clear_item_caches();
             }
-            let last_applied = cluster_state.get_last_applied_transaction(client_id);
             let restored =
                 report.released.drain(..).filter(|released| last_applied < released.transaction_number);
             report.locks.extend(restored.flat_map(|released| released.locks));
@@ -272,11 +274,10 @@ impl Shard {
         Ok(())
     }
 
-    /// Frees all that the fenced clients of `cluster_state` hold. Its map has this shard or precedes it.
-    pub fn remove_fenced_clients(&self, cluster_state: &ClusterState) {
-        self.raise_min_view_index(cluster_state.applied_index());
-        let is_fenced =
-            |id: &ClientId| cluster_state.was_registered(*id) && !cluster_state.is_registered(*id);
+    /// Frees all that the fenced clients of `registrations` hold. Its map has this shard or precedes it.
+    pub fn remove_fenced_clients(&self, registrations: &Registrations) {
+        self.raise_min_view_index(registrations.applied_index);
+        let is_fenced = |id: &ClientId| registrations.is_fenced(*id);
         self.update_state(|state| {
             for client_id in Vec::from_iter(state.client_ids.extract_if(.., is_fenced)) {
                 state.streams.remove(&client_id);

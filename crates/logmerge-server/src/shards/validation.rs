@@ -91,7 +91,7 @@ pub(super) fn validate_message(keys: &ShardKeys, message: &ClientShardMessage) -
         ClientLockMessage::ReclaimLocks(ranges) => {
             ranges.iter().try_for_each(|range| check_range(keys, range))
         }
-        // Every server has the whole log index.
+        // The leader builds a view whose rows the host lacks.
         ClientLockMessage::GetView { range, .. } => check_range(&ShardKeys::default(), range),
         _ => Ok(()),
     }

@@ -9,7 +9,9 @@
 //! 4. A command only appends rows and requests steps. Merging runs and sweeping are done by **compactions**, which follow
 //!    its Raft entry and delay neither its outcome nor a view.
 
+mod inode_interval;
 mod key_ranges;
+mod page;
 mod run;
 mod table;
 #[cfg(test)]
@@ -25,6 +27,8 @@ use logmerge_format::{CommitSummary, InodeNumber, Item, Key, Sequence, SummaryEn
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+pub(crate) use self::inode_interval::InodeInterval;
+pub(crate) use self::page::{PageCursor, RowPage};
 use self::run::{Row, RowKey};
 use self::table::{Retention, Rewrite, Table};
 
@@ -183,6 +187,10 @@ impl LogIndex {
     /// Hides the trees up to `last_tree_id`.
     pub fn retire_trees(&mut self, last_tree_id: TreeId) {
         self.last_retired_tree_id = last_tree_id;
+    }
+
+    pub fn last_retired_tree_id(&self) -> TreeId {
+        self.last_retired_tree_id
     }
 
     pub fn needs_sweep(&self) -> bool {

@@ -122,6 +122,20 @@ impl Partition {
     }
 }
 
+/// A partition, and bounds of the keys of its rows that are at or after the start of the iteration.
+pub struct PartitionRef<'a> {
+    pub first_key: RowKey,
+    pub last_key: RowKey,
+    partition: &'a Partition,
+}
+
+impl PartitionRef<'_> {
+    /// Sorted.
+    pub fn list_live_rows(&self, retention: Retention) -> Vec<Row> {
+        self.partition.merge_runs(0, retention)
+    }
+}
+
 /// A change of a table's partitions that changes no live row.
 #[derive(Default)]
 pub struct Rewrite {
@@ -177,6 +191,16 @@ impl Table {
             Some(partition)
         });
         partitions.flat_map(move |partition| partition.find_rows(&keys, retention))
+    }
+
+    /// Yields the partitions that may have rows from `first_key` on.
+    pub fn iter_partitions(&self, first_key: RowKey) -> impl Iterator<Item = PartitionRef<'_>> {
+        let mut previous_bound = None;
+        self.partitions.range(first_key..).map(move |(&last_key, partition)| PartitionRef {
+            first_key: previous_bound.replace(last_key).map_or(first_key, get_successor),
+            last_key,
+            partition,
+        })
     }
 
     pub fn insert_rows(&mut self, rows: &mut [Row]) {

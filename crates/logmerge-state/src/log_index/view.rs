@@ -7,6 +7,7 @@ use logmerge_format::{
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 use logmerge_runtime::HashMap;
 
+use super::inode_interval::find_bound_inode;
 use super::run::Row;
 use super::{DIRECTORIES, INODES, LogIndex, NAMES, TIMES};
 
@@ -23,13 +24,7 @@ fn get_name_kind(directory: InodeNumber) -> KeyKind {
 
 /// Returns the inodes for which `get_unit_range` overlaps the lock range `range`.
 fn find_inode_span(range: &KeyRange, get_unit_range: impl Fn(InodeNumber) -> KeyRange) -> Option<InodeSpan> {
-    // A bound is `inode_group (6 bytes) | zone | inode_index (2) | ...`, cut off anywhere after the zone.
-    let get_bound_inode = |bound: &Key| {
-        let get_byte = |index| bound.as_bytes().get(index).copied().unwrap_or(0u8);
-        let index = if get_byte(6) == 0 { u16::from_be_bytes([get_byte(7), get_byte(8)]) } else { u16::MAX };
-        InodeNumber::new(range.start.group(), index)
-    };
-    let (first, last) = (get_bound_inode(&range.start), get_bound_inode(&range.end));
+    let [first, last] = [&range.start, &range.end].map(|bound| find_bound_inode(range.start.group(), bound));
     let is_outside = |inode| u64::from(!get_unit_range(inode).overlaps(range));
     let span = (first.0.checked_add(is_outside(first))?, last.0.checked_sub(is_outside(last))?);
     (span.0 <= span.1).then_some(span)

@@ -2,6 +2,7 @@
 
 mod backlog;
 mod commits;
+mod feed;
 mod fuzz;
 mod ledger_model;
 mod placement;

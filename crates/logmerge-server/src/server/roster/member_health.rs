@@ -11,7 +11,7 @@ use tokio::time::Instant;
 /// A round takes 200 ms with the default lease.
 pub(super) const ROUNDS_PER_LEASE: u32 = 50;
 /// Consecutive late rounds after which a member's subscribers get another source.
-const RELAY_LATE_ROUNDS: u32 = 2;
+const SOURCE_LATE_ROUNDS: u32 = 2;
 /// Consecutive late rounds after which a member is slow. Moving its shards is costly, so this outlasts a burst of load,
 /// a shard's recovery and the replacement of a slow source.
 const SLOW_LATE_ROUNDS: u32 = 20;
@@ -35,7 +35,7 @@ pub(super) struct MemberHealth {
     /// It has not reached a probe's index since it registered or was down.
     is_catching_up: bool,
     is_slow: bool,
-    is_slow_relay: bool,
+    is_slow_source: bool,
     silent_round_count: u32,
     late_round_count: u32,
     timely_round_count: u32,
@@ -91,8 +91,8 @@ impl MemberHealth {
         update_count(&mut self.timely_round_count, !is_late);
         let has_recovered = self.timely_round_count >= RECOVERY_ROUNDS;
         self.is_slow = self.is_slow && !has_recovered || self.late_round_count >= SLOW_LATE_ROUNDS;
-        self.is_slow_relay =
-            self.is_slow_relay && !has_recovered || self.late_round_count >= RELAY_LATE_ROUNDS;
+        self.is_slow_source =
+            self.is_slow_source && !has_recovered || self.late_round_count >= SOURCE_LATE_ROUNDS;
     }
 
     /// A probe in flight counts once it has taken longer than the previous one.
@@ -120,13 +120,9 @@ impl MemberHealth {
         }
     }
 
-    pub fn may_need_snapshot(&self) -> bool {
-        self.is_catching_up
-    }
-
     /// Whether the member may be the source of a shard server.
-    pub fn can_relay(&self) -> bool {
-        self.get_condition() == ServerCondition::Ready && !self.is_slow_relay && !self.has_last_probe_failed
+    pub fn can_feed(&self) -> bool {
+        self.get_condition() == ServerCondition::Ready && !self.is_slow_source && !self.has_last_probe_failed
     }
 
     pub fn is_removal_due(&self) -> bool {

@@ -1,9 +1,9 @@
 //! The leader's view of its **members**: the voters and the shard servers.
 //!
 //! The leader probes each member once in each **round**. The answers decide the member's condition, and the next probe
-//! tells a shard server from which member to get the Raft log.
+//! tells a shard server from which voter to get its feed.
 
-mod feed_tree;
+mod feed_sources;
 mod member_health;
 
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::MissedTickBehavior;
 
-use self::feed_tree::{FeedNode, plan_feed_tree};
+use self::feed_sources::iter_feed_sources;
 use self::member_health::{MemberHealth, ROUNDS_PER_LEASE, compute_delay_limit};
 use super::ServerContext;
 use crate::{ClusterState, Command};
@@ -105,8 +105,9 @@ impl Roster {
     /// Makes `peers` agree with the replicated state.
     fn update_peers(&self, create_health: fn() -> MemberHealth) {
         let transport = &self.context.transport;
-        let mut addresses: BTreeMap<ServerId, String> = (self.context.state)
-            .read(|state| state.get_shard_servers().map(|(id, address)| (id, address.to_owned())).collect());
+        let mut addresses: BTreeMap<ServerId, String> = (self.leadership).read(|state| {
+            state.shard_servers.iter_servers().map(|(id, address)| (id, address.to_owned())).collect()
+        });
         addresses.extend((0..).map(ServerId::for_voter).zip(transport.server_addresses().iter().cloned()));
         addresses.remove(&self.context.server_id);
         let mut peers = self.peers.lock();
@@ -163,32 +164,22 @@ impl Roster {
         }
     }
 
-    /// Plans the feed tree, and returns a probe of each member that has none in flight.
+    /// Plans the feed's sources, and returns a probe of each member that has none in flight.
     fn start_probes(&self) -> Vec<impl Future<Output = (ServerId, Option<ServerProbeAnswer>)> + use<>> {
         let voters = self.leadership.get_server_health();
         let shard_host_ids: Vec<ServerId> = (self.context.state)
             .read(|state| state.shard_map().shards.iter().map(|shard| shard.host.id.server_id).collect());
         let mut peers = self.peers.lock();
-        let can_relay = |id: ServerId, peer: &Peer| {
-            peer.health.can_relay() && id.voter_index().is_none_or(|index| voters[index as usize].caught_up)
+        let can_feed = |(id, peer): &(&ServerId, &Peer)| {
+            peer.health.can_feed() && id.voter_index().is_some_and(|index| voters[index as usize].caught_up)
         };
-        let nodes = peers.iter().map(|(&id, peer)| FeedNode {
-            id,
-            can_relay: can_relay(id, peer),
-            may_need_snapshot: peer.health.may_need_snapshot(),
-        });
-        let sources = plan_feed_tree(self.context.server_id, nodes);
+        let follower_ids = peers.iter().filter(can_feed).map(|(id, _)| *id).collect();
+        let shard_server_ids = peers.keys().copied().filter(|id| id.voter_index().is_none());
+        let sources = BTreeMap::from_iter(
+            shard_server_ids.zip(iter_feed_sources(self.context.server_id, follower_ids)),
+        );
         let is_follower = |id: &ServerId| id.voter_index().is_some() && *id != self.context.server_id;
         self.leadership.set_prompt_commit_notices(sources.values().chain(&shard_host_ids).any(is_follower));
-        let source_addresses: BTreeMap<ServerId, String> = (sources.iter())
-            .map(|(&id, source_id)| {
-                let source = peers.get(source_id);
-                (
-                    id,
-                    source.map_or_else(|| self.get_leader_address(), |peer| peer.client.address().to_owned()),
-                )
-            })
-            .collect();
 
         let applied_index = self.context.state.applied_index();
         let answer_timeout = self.context.transport.environment().settings.lease / 2;
@@ -204,7 +195,7 @@ impl Roster {
                 term: self.leadership.term(),
                 applied_index,
                 max_wait: self.get_round_interval() * 3 / 4,
-                feed_source: peer.feed_source.zip(source_addresses.get(&server_id).cloned()),
+                feed_source_index: peer.feed_source.and_then(ServerId::voter_index),
             });
             let client = peer.client.clone();
             probes.push(async move {
