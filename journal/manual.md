@@ -111,126 +111,9 @@ moves the caller over 60 times a second, that FUSE thread serves it from any cor
 `ENOSPC` and `EAGAIN` need a refusal by the leader, and a mount may not return `EAGAIN`. `EIO` needs a fence with a change to lose. After `ENOTCONN` the client must serve nothing and be fenced.
 Clock jumps, full disks and the loss of unsynced writes are injected inside each node's process, by an option that only `faults run` passes.
 
-## Simulation
+## Simulation and benchmarks
 
-| | |
-|---|---|
-| Cluster | 3 or 5 servers, 0 to 6 shard servers, 3 to 5 stores, 1 to 3 workers, 3 to 5 client processes |
-| Settings | Tree nodes from 256 bytes, caches from none, views from 2 names, backlog limits from 12 trees, from 1 MiB of free space. In every fourth seed, each client and each restarted node draws its own, `lease` included |
-| Workload | Concurrent threads on contended names and private files, inline and in extents; every kind of operation against a reference model; in some seeds advisory locks, a cached file size or a concurrent `fsck` |
-| Process faults | Kill, pause past the lease, power loss of one host or of all, staggered outage of all servers or all stores |
-| Network faults | Isolation, also together with one client; partial and one-way partitions, briefly stalled links, lost replies, repeated connection resets |
-| Disk faults | Slow, failing, full, corrupt, old, empty |
-| Other faults | Wall clock jumps, suspension of a client, paused merging, shard moves and splits, shard server drains, store drains and replacements |
-
-Most faults start a random number of task polls after a [server event](../docs/internals/events.md), and target a node that takes part in it. They
-overlap freely, except that data is damaged on only a minority of the servers and on one store at a time. Seeds that move placement
-groups damage no store.
-
-Before the workloads, about a quarter of the seeds kill, pause or cut off one client. Calls that need none of its keys must not wait for it, and
-the others must finish within two leases.
-
-After the faults:
-
-1. The cluster must become healthy, and every operation must finish. In some seeds one server and one store then fall silent, and
-   operations and merging must continue.
-2. A new client reads everything. The history must be linearizable, apart from the losses that P6 allows, and the servers' events
-   must satisfy P2 to P5.
-3. `fsck` must be clean.
-4. Every file is deleted. The backlog must drain, the stores must hold only the root directory, and the servers' states must be equal.
-
-When a change of the watched file's size returns, no client with a valid lease may have an older size cached.
-A panic in any task fails the seed.
-A run ends with the totals of its faults and of every node's counters, which show the paths that it reached.
-
-## Benchmarks
-
-Each thread serves other clients' reads and deletes first, then its own expired files, and only then creates a file. `--time-scale` does not change the observers' intervals.
-Their latency rows are `publish`, `read_log`, `poll` and `walk`.
-
-| Workload | Operations | Main figures |
-|---|---|---|
-| `populate` | Creates `--items` items (about 2.2 a file): task directories of 20 files with Nextflow's names, 99% empty and 1% of 1 KiB. Library clients use small transactions and caches, and backdate each file's mtime by up to 10 s and its atime by up to 100 ms more | `files_per_second`; `metadata_bytes_per_file`, the growth of the main tree without file contents |
-| `scan` | For `--duration`, picks files uniformly, in a new order each run: 45% `stat`, 45% `stat` of an absent name, 5% `ls -l` of a task directory, 5% read of a 1 KiB file | `operations_per_second`; the latencies `lookup_present`, `lookup_absent`, `list_long` and `read` |
-| `scattered-delete` | `--rounds` times: deletes `--share` of the populated files, chosen uniformly, commits, and waits for the merge. The default share is one delete a second per 50,000 items, for rounds of 10 s | `merge_bytes_per_delete`, written to one replica; `metadata_bytes_per_file`, the whole main tree without file contents, per remaining file |
-
-| Workload | Backlog | Main figures |
-|---|---|---|
-| `drain` | `churn`, with merging paused during `--warmup`. The load continues until the backlog is merged, for at most `--duration` | `drain.files_per_second`: the files created in the warm-up, except its last `commit_interval`, divided by the time until their trees retire; `drain.arriving_files_per_second` in that time; `drain.files_per_main_tree_item` |
-| `backlog` | 600 clients, or `--clients`. A tree has `--tree-files` files in private directories and 20 in one shared directory | Latency, log trees and blocks of `--lookups` cold lookups of each kind, with the backlog and after the drain |
-| `overlap` | Each tree is one full 64 KiB leaf of random names in one directory | `read_bytes_per_input_byte`; `worker_peak_rss_bytes`, since their start, of the workers that `cluster up` runs |
-
-| JSON field | Definition |
-|---|---|
-| `lifecycle_files_per_second` | All files of the run, divided by the time for the warm-up, the timed phase, and the removal and commit of the remaining files. Every counted file was deleted, but the remaining ones by their creators, with no other load |
-| `created_files_by_second` | Creates in each second of the timed phase, which shows stalls |
-| `phases` | The duration of each phase, from set-up to clean-up |
-| `estimated_log_tree_share` | The share of files that outlive their client's next commit, computed from the lifetime distribution and `commit_interval` |
-| `estimated_main_tree_share` | The share of files alive at the last cut of a merge round that retired during the run, computed from the lifetime distribution and the sampled cut times. Files created after the last such cut count as not merged |
-
-The two shares are `null` for `shared-directory` and `pipeline`, whose files have no set lifetime.
-
-Each row of `latencies` is one system call, except:
-
-| Row | Measures |
-|---|---|
-| `submit` | From a file's or task's intended start until its creator has written it. With `--rate` this includes queueing, and for library clients 1 to 2 ms of timer resolution |
-| `first_lookup` | The first `stat` of a file that another client has just written |
-| `first_lookup_queued` | The same, from the moment that the request reached the reader's host, so it includes the wait for that thread |
-| `read` | Open, read and close |
-| `rename_shared`, `unlink_remote` | A rename into a shared directory; an unlink of another client's file |
-| `commit` | The `fsync` that ends the timed phase |
-| `handoff_transit` | The benchmark's own round trip between two hosts, for a request to read or delete a file. No other row includes it. If it nears `commit_interval`, first lookups find their files already committed |
-
-`time_series` has an element for each second from the start of the warm-up, which is `start_unix_seconds`, until the last commit. An operation
-counts in the second in which it ends.
-
-| JSON field | Definition |
-|---|---|
-| `created_files`, `deleted_files` | Includes hosts that were lost later |
-| `first_lookup_p50_ms`, `first_lookup_p99_ms` | `null` in a second without one |
-| `longest_operation_ms`, `slow_operations` | The longest system call, and the number that took over 1 s |
-| `max_ms` | The maximum of each row of `latencies`. Under the `fsync` workload, `max_ms.fsync` is the longest commit stall |
-
-This prints the longest `fsync` in the 30 s after a fault at Unix time `$FAULT`:
-
-```sh
-jq "($FAULT - .start_unix_seconds | floor) as \$s | [.time_series[\$s:\$s + 30][].max_ms.fsync] | max" report.json
-```
-
-If standard error is not a terminal, host 0 also prints rates, first-lookup percentiles and failures there every 10 s.
-
-### Checks
-
-- Every operation must succeed. `ENOENT`, `EEXIST`, `ENOTEMPTY`, `ENOTDIR` and `EISDIR` count as `wrong_answers`, and other
-  failures as `errors`. The report shows up to ten of each.
-- Every read, size and symlink target is compared with the expected one. A `pipeline` listing must be exact. A `shared-directory`
-  listing must have each thread's permanent file, no duplicate, and none of the lister's removed files.
-- The file of `append` must hold every thread's records intact, once and in order. A task that an observer finds in a log must have left its old path.
-- Every directory is removed in the end, which fails if a deleted file still exists.
-- One file or task in 101 is also looked up by its creator after its deletion, and such a file is read before it.
-- Each file that remains after the timed phase is read and removed by its creator.
-
-### Lost hosts
-
-The run needs host 0, and continues without any other host. `lost_hosts` names each, with the reason and the time of its last message.
-
-| A host is lost if | Fails the run |
-|---|---|
-| It has not joined `--join-timeout` (60 s) after host 0 began to listen | No |
-| It exits, or is silent for `--host-timeout` (20 s) | Only `populate` and `scattered-delete` |
-| An operation of its load or a commit lasts three host timeouts, while most hosts are not blocked | Yes, with a full report |
-
-A mount that dies while its benchmark process continues gives errors. To simulate a dead machine, kill the benchmark process first.
-
-- The remaining hosts share `--rate`, and other clients take over the lost host's reads and deletes.
-- Of a host that is lost before the last commit, `files_per_second` counts only the files that another client has seen or an `fsync` has
-  covered, and those created before them. Its latencies appear only in the time series.
-- If a host becomes silent just before the end of the timed phase, `elapsed_seconds` includes the wait for its timeout.
-- A dead client loses its uncommitted changes. So a missing create, write or delete counts under `uncommitted_changes`
-  if the change was not known to be committed and its host is never heard from again. Otherwise it is a wrong answer.
-- The files of a lost host remain. The shared directories are listed instead of removed, and must hold no file or task that only the
-  remaining hosts had to work on.
+These went to [simulation.md](../docs/internals/simulation.md) and [benchmark-reports.md](../docs/benchmark-reports.md).
 
 ## Runs that the manual used to cite
 
