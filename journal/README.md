@@ -76,7 +76,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | Entry | Decision | Outcome | In use |
 |---|---|---|---|
 | [raft-log](raft-log.md) | Own log files instead of redb | One sync per append, about 3x faster | Yes |
-| [server-restart-rule](server-restart-rule.md) | A Raft id never survives a restart | An old disk cannot vote; a lost quorum needs every server | Yes |
+| [server-restart-rule](server-restart-rule.md) | A Raft id never survives a restart | An old disk cannot vote; a lost quorum needs all of three servers, or four of five | Yes |
 | [identity-after-recovery](identity-after-recovery.md) | Ids continue from the clock, and stores are identified | No reused block ids, and no store counted twice | Yes |
 | [confirmed-rollback](confirmed-rollback.md) | Stores remember the log's position | A rollback needs a confirmation | Yes |
 | [failed-sync](failed-sync.md) | Recover and scrub with `O_DIRECT` | Unwritten pages no longer count as durable | Yes |
@@ -86,6 +86,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [shard-servers](shard-servers.md) | Servers without a vote, fed through a two-level tree | Lock capacity grows without more voters | Yes |
 | [store-layout](store-layout.md) | A log of zones with compaction | One sequential write and one sync per commit | Yes |
 | [store-repair](store-repair.md) | Switch writers at once, and keep the old store readable | Stores are added, drained and replaced online | Yes |
+| [two-dead-stores](two-dead-stores.md) | Writers skip unwritable groups; half of the stores can stand in for the witnesses, and replace them | From 23 s, or 10 min, below half of the rate to 0 to 1 s | Yes |
 | [replica-placement](replica-placement.md) | Place by host and failure domain; bytes only correct | No two replicas on one host; the thresholds are untuned | Yes |
 | [store-saturation](store-saturation.md) | The side with the evidence decides a timeout | Saturated stores make progress | Yes. Its two open cases are fixed |
 | [lost-blocks](lost-blocks.md) | Contain damage, and discard lost nodes on request | One bad sector or block no longer stops the cluster for good | Yes |

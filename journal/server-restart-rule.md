@@ -52,3 +52,15 @@ The 16 default seeds found the first two but not the third; only the directed te
   that entry's, and no cluster started.
 - Seeding openraft's runtime did not make runs repeatable: one seed gave 2,053 commands and then 1,795. tokio's watch channel picks
   a wait list at random. With `--cfg tokio_unstable` and `Builder::rng_seed`, four seeds of four replay exactly.
+
+## Four of five servers
+
+After a power loss, one of five machines often stays down, and the cluster then waited for `recover`. The rule exists so that one old disk loses nothing. Four disks include two of
+every majority of five, so they keep that promise, and the servers now form a generation by themselves. Three do not: the model loses an entry with them.
+In general the disks must exceed half of the servers, rounded up, so clusters of three are unchanged.
+
+- They wait 5.4 s for the fifth, because a server that misses a generation has to copy the state.
+- They never leave a server out during a format upgrade, since it may be the one whose state has served.
+- With two old disks among the four, the witnesses still detect a lost acknowledged commit. A change that another client saw through an early release, but that no `fsync` covered, can be lost. With all five that takes three old disks.
+
+The five-server model is coarser than the three-server one: a formation is one step, and the only fault is a restart of all servers with one old disk.

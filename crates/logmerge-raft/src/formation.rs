@@ -28,15 +28,17 @@ pub(crate) struct FormationPlanner<'a, S: StateMachine> {
     shared: &'a Shared<S>,
     id: RaftId,
     log: &'a LogSummary,
+    /// The disk is of an earlier format version, so any missing server may be the one whose state has served.
+    needs_upgrade: bool,
     /// Set while a confirmed rollback waits for the clients' leases to expire.
     rollback_time: Option<Instant>,
     next_warning_time: Instant,
 }
 
 impl<'a, S: StateMachine> FormationPlanner<'a, S> {
-    pub fn new(shared: &'a Shared<S>, id: RaftId, log: &'a LogSummary) -> Self {
+    pub fn new(shared: &'a Shared<S>, id: RaftId, log: &'a LogSummary, needs_upgrade: bool) -> Self {
         let next_warning_time = Instant::now() + shared.peers.timeouts.election * 2;
-        Self { shared, id, log, rollback_time: None, next_warning_time }
+        Self { shared, id, log, needs_upgrade, rollback_time: None, next_warning_time }
     }
 
     /// Returns the formation that this incarnation is to coordinate now, if any.
@@ -47,7 +49,10 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
                 return None;
             }
         }
-        let Some(mut formation) = round.plan_formation(self.id) else {
+        let has_enough_servers = round.reports.len() == round.server_count
+            || shared.recovery.get_request().is_some()
+            || (!self.needs_upgrade && round.has_spare_disk(&self.log.voter_sets, |id| id.server_index));
+        let Some(mut formation) = round.plan_formation(self.id).filter(|_| has_enough_servers) else {
             self.log_missing_servers(round);
             return None;
         };

@@ -139,7 +139,7 @@ impl<S: StateMachine> Incarnation<S> {
                 let _ = confirmation.send(());
                 node
             }
-            approved = self.wait_for_formation() => {
+            approved = self.wait_for_formation(storage.needs_upgrade) => {
                 let mut storage = enter_generation(storage, approved.formation.activation, false).await?;
                 let log_nonce = self.initial_log.generations.get_nonce(approved.formation.activation.log_generation);
                 if !approved.activate_voters(&self.shared, log_nonce).await {
@@ -259,13 +259,16 @@ impl<S: StateMachine> Incarnation<S> {
         let lost_indexes = request.as_ref().map_or(&[][..], |request| &request.lost_server_indexes);
         let is_complete =
             live_ids.iter().zip(0..).all(|(id, index)| id.is_some() || lost_indexes.contains(&index));
-        ProbeRound { reports, is_complete, server_count: live_ids.len() }
+        let mut round = ProbeRound { reports, is_complete, server_count: live_ids.len() };
+        round.is_complete |=
+            self.shared.recovery.should_omit_servers(&round, self.shared.peers.timeouts.spare_server);
+        round
     }
 
     /// Returns a formation for this incarnation to coordinate, after ending its waiting phase.
-    async fn wait_for_formation(&self) -> ApprovedFormation {
+    async fn wait_for_formation(&self, needs_upgrade: bool) -> ApprovedFormation {
         let mut connections = self.shared.create_connections();
-        let mut planner = FormationPlanner::new(&self.shared, self.id, &self.initial_log);
+        let mut planner = FormationPlanner::new(&self.shared, self.id, &self.initial_log, needs_upgrade);
         loop {
             let round = self.probe_servers(&mut connections).await;
             if let Some(formation) = planner.approve_formation(&round).await

@@ -55,11 +55,21 @@ pub(crate) struct RecoveryState {
     store_addresses: Mutex<BTreeMap<StoreId, String>>,
     /// The latest record whose entry a leader was found to lack.
     pub missing_entry: Mutex<Option<WitnessRecord>>,
+    /// Since when the servers that answer have had a spare disk and no quorum.
+    spare_disk_time: Mutex<Option<Instant>>,
 }
 
 impl RecoveryState {
     pub fn get_request(&self) -> Option<Arc<RecoveryRequest>> {
         self.request.lock().upgrade()
+    }
+
+    /// Returns whether the servers that are missing from `round`, the latest one, are to be left out of a formation.
+    pub fn should_omit_servers(&self, round: &ProbeRound, delay: Duration) -> bool {
+        let can_omit = !round.can_elect_leader() && round.has_spare_disk(&[], |id| id.server_index);
+        let mut start_time = self.spare_disk_time.lock();
+        *start_time = can_omit.then(|| start_time.unwrap_or_else(Instant::now));
+        start_time.is_some_and(|time| time.elapsed() >= delay)
     }
 }
 
@@ -67,7 +77,7 @@ impl RecoveryState {
 #[derive(Clone)]
 pub(crate) struct LogSummary {
     pub generations: Generations,
-    voter_sets: Vec<BTreeSet<RaftId>>,
+    pub voter_sets: Vec<BTreeSet<RaftId>>,
     /// The index of each leader's last entry, unless it has been purged.
     last_indexes: BTreeMap<LeaderId, u64>,
 }

@@ -23,8 +23,10 @@
 //!   older than the entries of every later generation.
 //! - Only a log with the new membership entry, and so with all of the coordinator's log, can campaign.
 //!
-//! An administrator can have the servers that do not answer left out of a formation. They stay in its membership under
-//! ids that nobody has, so that a commit still needs a majority of all servers, unless only a minority remains.
+//! Servers that do not answer are left out of a formation if the others have a [spare disk](ProbeRound::has_spare_disk),
+//! as four of five do. No quorum of earlier incarnations then remains, and each had two of the disks that answer. An
+//! administrator can have more servers left out. They stay in the membership under ids that nobody has, so that a commit
+//! still needs a majority of all servers, unless only a minority remains.
 //!
 //! A formation without a majority of the disks, or whose log lacks an entry that a store remembers, is a *rollback*. It
 //! may lose committed entries, and so needs the administrator's confirmation. Its coordinator first waits until every
@@ -95,7 +97,7 @@ pub struct Formation<Id> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ProbeRound<Id: Ord, Position> {
     pub reports: Vec<Report<Id, Position>>,
-    /// Every server has answered, or the operator has declared it lost.
+    /// Every server has answered, or is to be left out of a formation.
     pub is_complete: bool,
     pub server_count: usize,
 }
@@ -133,6 +135,19 @@ impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
             if has_all_answers { self.server_count.div_ceil(2) } else { self.server_count / 2 + 1 };
         disks.len() >= required_count
             && (self.get_log_generation() == Some(0) || !voter_sets.iter().any(has_lost_quorum))
+    }
+
+    /// Whether those disks include two of every quorum, so that one may be an old copy. A quorum is a majority of all
+    /// servers, or of any of `voter_sets`.
+    pub fn has_spare_disk(&self, voter_sets: &[BTreeSet<Id>], get_server_index: fn(&Id) -> u32) -> bool {
+        let disks = Vec::from_iter(self.list_disks().iter().map(get_server_index));
+        let meets_quorums_twice =
+            |disk_count: usize, voter_count: usize| disk_count > voter_count.div_ceil(2);
+        let count_disks =
+            |voters: &BTreeSet<Id>| voters.iter().filter(|id| disks.contains(&get_server_index(id))).count();
+        meets_quorums_twice(disks.len(), self.server_count)
+            && (self.get_log_generation() == Some(0)
+                || voter_sets.iter().all(|voters| meets_quorums_twice(count_disks(voters), voters.len())))
     }
 
     /// Returns the formation that the waiting incarnation `own_id` is to coordinate, if any.

@@ -25,6 +25,8 @@ pub(crate) struct Timeouts {
     pub read_lease: Duration,
     /// 1.8 s, within which the followers replace a silent leader.
     pub election: Duration,
+    /// 5.4 s for which servers without a quorum wait for one that they do not need. If it is left out, it copies the state.
+    pub spare_server: Duration,
 }
 
 impl Timeouts {
@@ -40,6 +42,7 @@ impl Timeouts {
             leader_lease: compute_leader_lease(settings.lease),
             read_lease: compute_leader_lease(settings.lease / MAX_LEASE_RATIO) * 4 / 5,
             election: unit * 36,
+            spare_server: unit * 108,
         }
     }
 

@@ -1,4 +1,4 @@
-//! Exhaustive check of the restart rule for three servers, with the decisions of `restart_rule` itself.
+//! Exhaustive check of the restart rule for three and five servers, with the decisions of `restart_rule` itself.
 //!
 //! Raft is abstract: an election, and the copy of a leader's log to one follower, are single steps. Each probe
 //! answer and activation of a formation, and each half of a joint membership change, is a step of its own.
@@ -13,6 +13,9 @@
 //! other cases are safe without them. They learn of a rollback at once: a second administrator who recovers the other
 //! servers in the same instant is not modeled. Waiting for an administrator counts as live.
 //!
+//! With five servers, any that the rule permits may be left out of each formation. To bound the states, a formation's
+//! probes and activations are one step, and the only fault is a restart of all servers, one of them on any earlier disk.
+//!
 //! `LOGMERGE_MODEL_FAULTS` sets the number of faults in a run.
 
 use std::collections::BTreeSet;
@@ -21,7 +24,7 @@ use logmerge_raft::LogGaps;
 use logmerge_raft::restart_rule::{self, Activation, Formation, LogPosition, Phase};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-const SERVER_COUNT: usize = 3;
+const MAX_SERVER_COUNT: usize = 5;
 const SAFETY: &str = "no committed entry is lost";
 const RETENTION: &str = "no server discards an entry that was rolled back";
 const LIVENESS: &str = "the servers converge";
@@ -55,7 +58,7 @@ impl LogPosition for Position {
 type Report = restart_rule::Report<Id, Position>;
 type ProbeRound = restart_rule::ProbeRound<Id, Position>;
 /// At most one id for each server index.
-type IdSet = [Option<Id>; SERVER_COUNT];
+type IdSet = [Option<Id>; MAX_SERVER_COUNT];
 
 /// Every entry repeats the membership, which is joint if the two sets differ.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -192,8 +195,11 @@ enum Step {
     StartFormation(usize),
     ActivateVoter(usize, usize),
     FinishFormation(usize),
+    /// The whole formation, among the servers whose bits are set.
+    FormAtOnce(usize, u8),
     RestartByRule(usize),
-    Elect(usize, usize),
+    /// With the votes of the other servers whose bits are set.
+    Elect(usize, u8),
     Replicate(usize, usize),
     ActivateLearner(usize, usize),
     StartMembershipChange(usize, usize),
@@ -209,6 +215,7 @@ enum Action {
     RestartAll,
     RestartWithEmptyDisk(usize),
     RestartWithOldDisk,
+    RestartAllWithOldDisk,
     /// Chooses the old disk.
     CopyDisk(usize),
     /// The servers whose bits are set restart, and start a formation without the others.
@@ -220,7 +227,7 @@ enum Action {
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
-    servers: [Server; SERVER_COUNT],
+    servers: Vec<Server>,
     remaining_faults: u8,
     old_disk: Option<(usize, Disk)>,
     /// The one server that has lost data and is not yet a voter with the leader's log.
@@ -261,7 +268,7 @@ impl State {
         ProbeRound {
             reports: servers.map(Server::create_report).collect(),
             is_complete: true,
-            server_count: SERVER_COUNT,
+            server_count: self.servers.len(),
         }
     }
 
@@ -282,6 +289,8 @@ enum Mutation {
         is_empty: bool,
     },
     FormWithMajority,
+    /// Three of five servers form a generation by themselves.
+    OmitTwoServers,
     NeverRestartActiveServer,
     IgnoreDiskCount,
     IgnoreStores,
@@ -289,26 +298,45 @@ enum Mutation {
 }
 
 struct RestartModel {
+    server_count: usize,
     has_recovery: bool,
     fault_count: u8,
     mutation: Option<Mutation>,
 }
 
-fn list_steps() -> impl Iterator<Item = Step> {
-    use Step::*;
-    (0..SERVER_COUNT).flat_map(|index| {
-        let pair_steps = (0..SERVER_COUNT).filter(move |other| *other != index).flat_map(move |other| {
-            [Probe, ActivateVoter, Elect, Replicate, ActivateLearner, StartMembershipChange]
-                .map(|step| step(index, other))
-        });
-        [StartFormation, FinishFormation, RestartByRule, FinishMembershipChange]
-            .map(|step| step(index))
-            .into_iter()
-            .chain(pair_steps)
-    })
-}
-
 impl RestartModel {
+    fn is_coarse(&self) -> bool {
+        self.server_count > 3
+    }
+
+    fn list_steps(&self) -> Vec<Step> {
+        use Step::*;
+        let mut steps = Vec::new();
+        for index in 0..self.server_count {
+            steps.extend([RestartByRule(index), FinishMembershipChange(index)]);
+            for other in (0..self.server_count).filter(|other| *other != index) {
+                steps.extend(
+                    [Replicate, ActivateLearner, StartMembershipChange].map(|step| step(index, other)),
+                );
+                if !self.is_coarse() {
+                    steps.extend([Probe(index, other), ActivateVoter(index, other)]);
+                }
+            }
+            for server_mask in 0..1u8 << self.server_count {
+                let includes_self = server_mask >> index & 1 == 1;
+                if !includes_self && server_mask.count_ones() as usize == self.server_count / 2 {
+                    steps.push(Elect(index, server_mask));
+                } else if includes_self && self.is_coarse() {
+                    steps.push(FormAtOnce(index, server_mask));
+                }
+            }
+            if !self.is_coarse() {
+                steps.extend([StartFormation(index), FinishFormation(index)]);
+            }
+        }
+        steps
+    }
+
     /// Returns `None` if `step` is not enabled.
     fn take_step(&self, state: &State, step: Step, is_spurious: bool) -> Option<State> {
         let servers = &state.servers;
@@ -332,11 +360,11 @@ impl RestartModel {
                 let Role::Waiting(reports) = &servers[index].role else { return None };
                 let reports = [reports.as_slice(), &[servers[index].create_report()]].concat();
                 let required_count =
-                    if self.mutation == Some(Mutation::FormWithMajority) { 2 } else { SERVER_COUNT };
+                    if self.mutation == Some(Mutation::FormWithMajority) { 2 } else { self.server_count };
                 let round = ProbeRound {
                     is_complete: reports.len() >= required_count,
                     reports,
-                    server_count: SERVER_COUNT,
+                    server_count: self.server_count,
                 };
                 next = self.start_formation(state, index, &round, false)?;
             }
@@ -355,9 +383,9 @@ impl RestartModel {
             Step::FinishFormation(index) => {
                 let Role::Coordinator(formation, remaining) = &servers[index].role else { return None };
                 require(remaining.is_empty())?;
-                let unused_ids =
-                    (0..SERVER_COUNT as u8).map(|server_index| Id { server_index, restart_count: u8::MAX });
-                let unused_ids = unused_ids.filter(|_| formation.voters.len() > SERVER_COUNT / 2);
+                let unused_ids = (0..self.server_count as u8)
+                    .map(|server_index| Id { server_index, restart_count: u8::MAX });
+                let unused_ids = unused_ids.filter(|_| formation.voters.len() > self.server_count / 2);
                 let voters = collect_ids(unused_ids.chain(formation.voters.iter().copied()));
                 next = state.clone();
                 let server = &mut next.servers[index];
@@ -373,6 +401,21 @@ impl RestartModel {
                     next.commit_log(index);
                 }
             }
+            Step::FormAtOnce(index, server_mask) => {
+                require(matches!(servers[index].role, Role::Waiting(_)))?;
+                let round = state.probe_servers(server_mask);
+                let voter_sets = servers[index].get_last_entry().list_voter_sets();
+                require(
+                    round.has_spare_disk(&voter_sets, |id| id.server_index.into())
+                        || round.reports.len() == self.server_count
+                        || (self.mutation == Some(Mutation::OmitTwoServers) && round.reports.len() == 3),
+                )?;
+                next = self.start_formation(state, index, &round, false)?;
+                for other in round.reports.iter().map(|report| report.id.server_index.into()) {
+                    next = self.take_step(&next, Step::ActivateVoter(index, other), false).unwrap_or(next);
+                }
+                next = self.take_step(&next, Step::FinishFormation(index), false)?;
+            }
             Step::RestartByRule(index) => {
                 require(
                     servers[index].is_active() && self.mutation != Some(Mutation::NeverRestartActiveServer),
@@ -382,18 +425,24 @@ impl RestartModel {
                 next = state.clone();
                 next.servers[index].restart();
             }
-            Step::Elect(index, other) => {
-                let (candidate, voter, entry) =
-                    (&servers[index], &servers[other], servers[index].get_last_entry());
-                require(candidate.role == Role::Follower && voter.is_active())?;
+            Step::Elect(index, voter_mask) => {
+                let (candidate, entry) = (&servers[index], servers[index].get_last_entry());
+                let voters = servers.iter().filter(|server| voter_mask >> server.id.server_index & 1 == 1);
+                require(candidate.role == Role::Follower && voters.clone().all(Server::is_active))?;
                 require([entry.old_voters[index], entry.new_voters[index]].contains(&Some(candidate.id)))?;
-                require(entry.is_quorum(collect_ids([candidate.id, voter.id])))?;
-                require(voter.get_last_position() <= candidate.get_last_position())?;
+                require(
+                    entry.is_quorum(collect_ids(voters.clone().chain([candidate]).map(|voter| voter.id))),
+                )?;
+                require(
+                    voters.clone().all(|voter| voter.get_last_position() <= candidate.get_last_position()),
+                )?;
                 require(is_spurious == servers.iter().any(|server| state.has_quorum(server)))?;
-                let highest = candidate.vote.max(voter.vote);
+                let highest = voters.clone().map(|voter| voter.vote).fold(candidate.vote, Term::max);
                 let vote = Term { number: highest.number + 1, candidate: candidate.id, ..highest };
                 next = state.clone();
-                (next.servers[other].role, next.servers[other].vote) = (Role::Follower, vote);
+                for other in voters.map(|voter| usize::from(voter.id.server_index)) {
+                    (next.servers[other].role, next.servers[other].vote) = (Role::Follower, vote);
+                }
                 next.servers[index].vote = vote;
                 next.servers[index].append_as_leader(entry.old_voters, entry.new_voters);
             }
@@ -537,7 +586,7 @@ impl Model for RestartModel {
             disk: Disk { generation: 0, log: vec![Entry::default()] },
         };
         vec![State {
-            servers: std::array::from_fn(create_server),
+            servers: (0..self.server_count).map(create_server).collect(),
             remaining_faults: self.fault_count,
             old_disk: None,
             damaged_server: None,
@@ -551,12 +600,17 @@ impl Model for RestartModel {
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
-        actions.extend(list_steps().map(Action::Step));
-        if state.remaining_faults > 0 {
-            let spurious_steps =
-                list_steps().filter(|step| matches!(step, Step::Elect(..) | Step::ActivateLearner(..)));
+        actions.extend(self.list_steps().into_iter().map(Action::Step));
+        if state.remaining_faults > 0 && self.is_coarse() {
+            actions.extend((0..self.server_count).map(Action::CopyDisk));
+            actions.push(Action::RestartAllWithOldDisk);
+        } else if state.remaining_faults > 0 {
+            let spurious_steps = self
+                .list_steps()
+                .into_iter()
+                .filter(|step| matches!(step, Step::Elect(..) | Step::ActivateLearner(..)));
             actions.extend(spurious_steps.map(Action::SpuriousStep));
-            for index in 0..SERVER_COUNT {
+            for index in 0..self.server_count {
                 actions.extend([
                     Action::Restart(index),
                     Action::RestartWithEmptyDisk(index),
@@ -564,7 +618,7 @@ impl Model for RestartModel {
                 ]);
             }
             actions.extend([Action::RestartAll, Action::RestartWithOldDisk]);
-            for server_mask in (1..1 << SERVER_COUNT).filter(|_| self.has_recovery) {
+            for server_mask in (1..1 << self.server_count).filter(|_| self.has_recovery) {
                 actions
                     .extend([false, true].map(|is_confirmed| Action::Recover { server_mask, is_confirmed }));
             }
@@ -582,7 +636,10 @@ impl Model for RestartModel {
             Action::Restart(index) => next.servers[index].restart(),
             Action::RestartAll => next.servers.iter_mut().for_each(Server::restart),
             Action::RestartWithEmptyDisk(index) => self.replace_disk(&mut next, index, Disk::default())?,
-            Action::RestartWithOldDisk => {
+            Action::RestartWithOldDisk | Action::RestartAllWithOldDisk => {
+                if action == Action::RestartAllWithOldDisk {
+                    next.servers.iter_mut().for_each(Server::restart);
+                }
                 let (index, disk) = next.old_disk.take()?;
                 self.replace_disk(&mut next, index, disk)?;
                 if self.has_recovery {
@@ -617,7 +674,10 @@ impl Model for RestartModel {
             Property::always(RETENTION, |_, state: &State| !state.has_discarded_entry),
             Property::always(LIVENESS, |model: &Self, state: &State| {
                 state.has_converged()
-                    || list_steps().any(|step| model.take_step(state, step, false).is_some())
+                    || model
+                        .list_steps()
+                        .into_iter()
+                        .any(|step| model.take_step(state, step, false).is_some())
                     || (model.has_recovery && model.needs_administrator(state))
             }),
         ]
@@ -630,17 +690,22 @@ fn find_counterexample(mutation: Mutation, fault_count: u8, property: &'static s
         mutation,
         Mutation::IgnoreDiskCount | Mutation::IgnoreStores | Mutation::AdmitRolledBackDisk
     );
-    let checker = RestartModel { has_recovery, fault_count, mutation: Some(mutation) }.checker();
+    let server_count = if mutation == Mutation::OmitTwoServers { 5 } else { 3 };
+    let checker =
+        RestartModel { server_count, has_recovery, fault_count, mutation: Some(mutation) }.checker();
     let checker = checker.finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
     let actions = checker.assert_any_discovery(property).into_actions();
     println!("{actions:?}");
     actions
 }
 
-fn check_rule(has_recovery: bool) {
-    let fault_count = std::env::var("LOGMERGE_MODEL_FAULTS").map_or(2, |count| count.parse().unwrap());
+fn check_rule(server_count: usize, has_recovery: bool, fault_count: u8) {
+    let fault_count =
+        std::env::var("LOGMERGE_MODEL_FAULTS").map_or(fault_count, |count| count.parse().unwrap());
     let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
-    let checker = RestartModel { has_recovery, fault_count, mutation: None }.checker().threads(thread_count);
+    let checker = RestartModel { server_count, has_recovery, fault_count, mutation: None }
+        .checker()
+        .threads(thread_count);
     let checker = checker.finish_when(HasDiscoveries::Any).spawn_bfs().join();
     println!("state_count={}, max_depth={}", checker.unique_state_count(), checker.max_depth());
     checker.assert_properties();
@@ -648,12 +713,12 @@ fn check_rule(has_recovery: bool) {
 
 #[test]
 fn rule_is_safe_and_live() {
-    check_rule(false);
+    check_rule(3, false, 2);
 }
 
 #[test]
 fn only_a_confirmed_rollback_loses_an_entry() {
-    check_rule(true);
+    check_rule(3, true, 2);
 }
 
 #[test]
@@ -687,4 +752,14 @@ fn formation_by_a_majority_loses_a_committed_entry() {
 fn active_server_that_never_restarts_blocks_the_formation() {
     let actions = find_counterexample(Mutation::NeverRestartActiveServer, 2, LIVENESS);
     assert!(actions.iter().any(|action| !matches!(action, Action::Step(_))));
+}
+
+#[test]
+fn four_of_five_servers_lose_no_entry_with_one_old_disk() {
+    check_rule(5, false, 1);
+}
+
+#[test]
+fn three_of_five_servers_lose_an_entry_with_one_old_disk() {
+    find_counterexample(Mutation::OmitTwoServers, 1, SAFETY);
 }

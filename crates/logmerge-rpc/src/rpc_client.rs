@@ -61,6 +61,7 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
             service,
             state: watch::Sender::new(PeerState::Idle),
             is_down: AtomicBool::new(false),
+            is_silent: AtomicBool::new(false),
             has_large_requests: AtomicBool::new(false),
         };
         Self { peer: Arc::new(peer), task: Arc::default(), request_type: PhantomData }
@@ -73,6 +74,11 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
     /// Whether the last attempt to reach the peer failed. Only a request makes another attempt.
     pub fn is_down(&self) -> bool {
         self.peer.is_down.load(Ordering::Relaxed)
+    }
+
+    /// Whether the peer has left a handshake or a ping unanswered for a probe interval. That precedes [`Self::is_down`].
+    pub fn is_silent(&self) -> bool {
+        self.peer.is_silent.load(Ordering::Relaxed)
     }
 
     /// From now on, a peer that has timed out stays down until a large message reaches it.
@@ -236,6 +242,7 @@ struct Peer<Response> {
     max_silent_intervals: u32,
     state: watch::Sender<PeerState<Response>>,
     is_down: AtomicBool,
+    is_silent: AtomicBool,
     has_large_requests: AtomicBool,
 }
 
@@ -282,6 +289,7 @@ impl<Response: DeserializeOwned> Peer<Response> {
         // Requests to a peer that was down wait for one probe interval, not for the handshake timeout.
         let fail_waiting_requests = async {
             sleep(self.probe_interval).await;
+            self.is_silent.store(true, Ordering::Relaxed);
             if let Some(error) = previous_error {
                 self.state.send_replace(PeerState::Down(error));
             }
@@ -315,6 +323,7 @@ impl<Response: DeserializeOwned> Peer<Response> {
             request_sent: Notify::new(),
         });
         self.is_down.store(false, Ordering::Relaxed);
+        self.is_silent.store(false, Ordering::Relaxed);
         self.state.send_replace(PeerState::Connected(connection.clone()));
         let error = self.deliver_responses(&connection, receiver, has_answered).await;
         // A request that registers its waiter after this point fails to queue its message.
@@ -364,6 +373,7 @@ impl<Response: DeserializeOwned> Peer<Response> {
                     }
                 }
             }
+            self.is_silent.store(silent_intervals > 1, Ordering::Relaxed);
             if silent_intervals == self.max_silent_intervals {
                 return RpcError::TimedOut(format!(
                     "no answer to a ping (timeout={:?})",

@@ -29,6 +29,7 @@ mod version_1;
 mod version_2;
 mod version_3;
 mod versioned;
+mod witnesses;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -56,6 +57,7 @@ pub use self::shard_map::ShardLayout;
 pub use self::shard_map::build_next_map;
 pub use self::shard_servers::ShardServers;
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
+pub use self::witnesses::WitnessSet;
 
 /// The `tracing` target of the events that the history checker reads.
 pub const EVENT_TARGET: &str = "logmerge::event";
@@ -149,6 +151,8 @@ pub enum Command {
     FinishBlockVerification,
     /// Output: `Done`.
     LockHistory(LockHistoryCommand),
+    /// Replaces what `list_witness_sets` returns. Output: `Done`.
+    SetWitnessSets(Vec<WitnessSet>),
 }
 
 impl Command {
@@ -206,6 +210,7 @@ pub struct ClusterState {
     /// A store may have missed a restore under format version 1 or 2, and hold wrong blocks under live ids.
     pub needs_block_verification: bool,
     pub lock_history: LockHistory,
+    witness_sets: Vec<WitnessSet>,
 }
 
 impl StateMachine for ClusterState {
@@ -330,6 +335,7 @@ impl ClusterState {
             Command::EvictClient(client_id) => self.evict_client(client_id),
             Command::EvictAllClients => self.evict_all_clients(),
             Command::LockHistory(command) => self.lock_history.apply_command(self.applied_index, command),
+            Command::SetWitnessSets(sets) => self.set_witness_sets(sets)?,
             Command::FinishBlockVerification => self.needs_block_verification = false,
         }
         Ok(Output::Done)

@@ -40,6 +40,8 @@ impl ClusterState {
         self.shard_servers.remove_all_servers(id_floor);
         self.round.skip_ids(id_floor);
         self.ledger.skip_ids(id_floor);
+        // The lost states may have removed most of their stores.
+        self.witness_sets.clear();
         std::sync::Arc::make_mut(&mut self.placement).supersede_lost_maps(id_floor);
     }
 }

@@ -1,5 +1,7 @@
 //! The cluster status, which `logmerge status --json` prints. Bytes count one replica.
 
+use std::collections::BTreeSet;
+
 use logmerge_format::{ClientId, InodeNumber, StoreId};
 use serde::{Deserialize, Serialize};
 
@@ -49,6 +51,8 @@ pub struct ClusterStatus {
     pub shard_servers: Vec<ShardServerStatus>,
     pub unreachable_hosts: Vec<UnreachableHost>,
     pub stores: Vec<StoreStatus>,
+    /// The stores that record the position of each commit. While they are being replaced, the old and the new ones.
+    pub witnesses: BTreeSet<StoreId>,
     pub store_partitions: Vec<StorePartition>,
     pub refused_peers: Vec<RefusedPeer>,
 }

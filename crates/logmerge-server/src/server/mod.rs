@@ -17,6 +17,7 @@ mod status;
 mod store_probe;
 mod threads;
 mod upgrade;
+mod witness_changes;
 mod witnesses;
 
 use std::convert::Infallible;
@@ -287,6 +288,7 @@ impl Node {
                 leader.monitor_quorum_round_trip(),
                 leader.probe_reporting_stores(),
                 witnesses.announce_generation(),
+                leader.replace_failed_witnesses(&witnesses),
                 leader.extend_revocations_during_store_outages(&witnesses),
             )
         };

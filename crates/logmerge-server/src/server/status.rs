@@ -55,6 +55,7 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
             .iter()
             .filter(|group| !group.leaving_stores.is_empty())
             .count() as u64,
+        witnesses: state.list_witness_sets().into_iter().flat_map(|set| set.witnesses).collect(),
         verifying_blocks: state.needs_block_verification,
         ledger_version: state.ledger.version(),
         last_rollback_time: state.get_last_rollback_time(),

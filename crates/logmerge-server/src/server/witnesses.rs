@@ -1,8 +1,8 @@
 //! The leader's side of the stores' memory of the log.
 //!
-//! The **witnesses** are the stores of the first placement group. A commit or a segment allocation is acknowledged only when a majority of them
-//! has recorded its position, and a new generation serves only when its log accounts for the records of a majority. So
-//! servers on old disks cannot lose an acknowledged commit unnoticed.
+//! A commit or a segment allocation is acknowledged only when a quorum of stores has recorded its position, and a new
+//! generation serves only when its log accounts for the records of another quorum: see [`WitnessSet`]. So servers on old
+//! disks cannot lose an acknowledged commit unnoticed.
 //!
 //! The leader sends each witness a record as soon as a commit waits. Every store also asks for one periodically, which
 //! counts too, so that the leader need not be able to connect to it.
@@ -14,36 +14,50 @@ use logmerge_format::StoreId;
 use logmerge_raft::{Leadership, NotLeader};
 use logmerge_rpc::messages::{RaftPosition, WitnessRecord, WitnessReport, WitnessRequest};
 use logmerge_rpc::{RpcClient, Service, Transport};
+use logmerge_state::{ClusterState, Command, Output, WitnessSet};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::ClusterState;
-
+/// The part of the replicated state that decides where records go.
 #[derive(Clone, PartialEq)]
-struct WitnessSet {
-    addresses: BTreeMap<StoreId, Option<String>>,
+struct Configuration {
+    sets: Vec<WitnessSet>,
+    /// Of the stores that the leader asks for their records.
+    addresses: BTreeMap<StoreId, String>,
     /// Of the whole cluster.
     store_count: usize,
 }
 
-impl WitnessSet {
-    fn new(state: &ClusterState) -> Self {
-        let map = state.cluster_map();
-        let store_ids = map.groups.iter().take(1).flat_map(|group| &group.stores);
-        let addresses = store_ids.map(|store_id| (*store_id, map.store_addresses.get(store_id).cloned()));
-        Self { addresses: addresses.collect(), store_count: map.store_addresses.len() }
+impl Configuration {
+    fn new(state: &ClusterState, needs_verification: bool) -> Self {
+        let (map, sets) = (state.cluster_map(), state.list_witness_sets());
+        let store_ids = sets
+            .iter()
+            .flat_map(|set| set.witnesses.iter().chain(set.stores.iter().filter(|_| needs_verification)));
+        let addresses =
+            store_ids.filter_map(|id| Some((*id, map.store_addresses.get(id)?.clone()))).collect();
+        Self { sets, addresses, store_count: map.store_addresses.len() }
     }
+}
+
+#[derive(Default)]
+struct StorePositions {
+    /// The latest record of each store that the log accounts for.
+    all: BTreeMap<StoreId, RaftPosition>,
+    /// Those above `recorded_position`, so that a commit's cost does not grow with the number of stores.
+    above_quorum: BTreeMap<StoreId, RaftPosition>,
 }
 
 pub(crate) struct Witnesses {
     transport: Transport,
     pub leadership: Leadership<ClusterState>,
-    set: Mutex<WitnessSet>,
-    /// The latest record of each store that the log accounts for.
-    positions: Mutex<BTreeMap<StoreId, RaftPosition>>,
-    /// What a majority of the witnesses has recorded. `None` until enough have answered: see [`can_verify_log`].
-    majority_position: watch::Sender<Option<RaftPosition>>,
+    configuration: watch::Sender<Configuration>,
+    positions: Mutex<StorePositions>,
+    /// Whether enough stores have answered to verify the log.
+    is_log_verified: watch::Sender<bool>,
+    /// What a quorum of each set has recorded.
+    recorded_position: watch::Sender<RaftPosition>,
     /// The latest position that a commit waits for.
     required_position: watch::Sender<RaftPosition>,
 }
@@ -52,57 +66,78 @@ fn raise_value<T: Ord + Copy>(sender: &watch::Sender<T>, value: T) {
     sender.send_if_modified(|current| std::mem::replace(current, value.max(*current)) < value);
 }
 
-/// `positions` has `None` for a witness that has not answered, and the default for one without a record. The latter may have lost
-/// its disk, so it counts only if all have answered, or if most have no record, as in a new cluster.
-fn can_verify_log(positions: &[Option<RaftPosition>]) -> bool {
-    let answer_count = positions.iter().flatten().count();
-    let empty_count = positions.iter().filter(|position| **position == Some(RaftPosition::default())).count();
-    answer_count == positions.len() || empty_count.max(answer_count - empty_count) > positions.len() / 2
-}
-
 impl Witnesses {
     pub(super) fn new(transport: Transport, leadership: Leadership<ClusterState>) -> Self {
+        let needs_verification = leadership.needs_verification();
         Self {
-            set: Mutex::new(leadership.read(WitnessSet::new)),
+            configuration: watch::Sender::new(
+                leadership.read(|state| Configuration::new(state, needs_verification)),
+            ),
             transport,
             leadership,
             positions: Mutex::default(),
-            majority_position: watch::Sender::default(),
+            is_log_verified: watch::Sender::new(!needs_verification),
+            recorded_position: watch::Sender::default(),
             required_position: watch::Sender::default(),
         }
     }
 
-    /// Returns when a majority of the witnesses has recorded every entry that was applied before the call.
+    /// Returns when a quorum has recorded every entry that was applied before the call.
     pub async fn wait_until_recorded(&self) -> Result<(), NotLeader> {
         let (position, _) = self.leadership.get_applied_position().await?;
         raise_value(&self.required_position, position);
+        let mut changes = self.recorded_position.subscribe();
         tokio::select! {
             biased;
-            () = self.wait_for_majority(position) => Ok(()),
+            _ = changes.wait_for(|recorded| *recorded >= position) => Ok(()),
             () = self.leadership.wait_for_end() => Err(NotLeader),
         }
     }
 
-    /// Returns when this leader has compared the log with enough witnesses.
+    /// Returns when this leader has compared the log with enough stores.
     pub(super) async fn wait_for_verification(&self) {
-        let store_ids = Vec::from_iter(self.set.lock().addresses.keys().map(|store_id| store_id.0));
-        tracing::info!(?store_ids, "waiting for the log positions of a majority of these stores");
-        self.wait_for_majority(RaftPosition::default()).await;
+        let witnesses = self.list_witnesses();
+        tracing::info!(?witnesses, "waiting for the log positions of most witnesses, and of most stores");
+        self.is_log_verified
+            .subscribe()
+            .wait_for(|&is_verified| is_verified)
+            .await
+            .expect("self owns the sender");
     }
 
-    async fn wait_for_majority(&self, position: RaftPosition) {
-        let mut changes = self.majority_position.subscribe();
-        changes.wait_for(|recorded| *recorded >= Some(position)).await.expect("self owns the sender");
-    }
-
-    /// Returns what a majority has recorded, if a caller waits for more.
+    /// Returns what a quorum has recorded, if a caller waits for more.
     pub(super) fn get_insufficient_position(&self) -> Option<RaftPosition> {
-        let position = self.majority_position.borrow().unwrap_or_default();
-        (position < *self.required_position.borrow()).then_some(position)
+        let position = *self.recorded_position.borrow();
+        (position < self.get_required_position()).then_some(position)
+    }
+
+    pub(super) fn get_required_position(&self) -> RaftPosition {
+        *self.required_position.borrow()
+    }
+
+    pub(super) fn list_positions(&self) -> BTreeMap<StoreId, RaftPosition> {
+        self.positions.lock().all.clone()
+    }
+
+    pub(super) fn list_sets(&self) -> Vec<WitnessSet> {
+        self.configuration.borrow().sets.clone()
+    }
+
+    fn list_witnesses(&self) -> Vec<StoreId> {
+        self.list_sets().into_iter().flat_map(|set| set.witnesses).collect()
+    }
+
+    /// Returns when acknowledgements wait for the quorums of `sets`.
+    pub(super) async fn replace_sets(&self, sets: Vec<WitnessSet>) -> Result<(), NotLeader> {
+        let output = self.leadership.propose(Command::SetWitnessSets(sets.clone())).await?;
+        assert_eq!(output, Output::Done, "the witness sets are invalid");
+        let mut changes = self.configuration.subscribe();
+        changes.wait_for(|configuration| configuration.sets == sets).await.expect("self owns the sender");
+        Ok(())
     }
 
     pub(super) fn has_store_answered(&self, store_id: StoreId) -> bool {
-        self.positions.lock().contains_key(&store_id)
+        self.positions.lock().all.contains_key(&store_id)
     }
 
     /// Counts the store's `record`, or stops every server if the log lacks its entry.
@@ -118,39 +153,43 @@ impl Witnesses {
 
     /// The generation must have been verified.
     pub async fn create_record(&self) -> Result<WitnessRecord, NotLeader> {
-        let store_count = self.set.lock().store_count;
+        let store_count = self.configuration.borrow().store_count;
         self.leadership.create_witness_record(store_count).await
     }
 
     fn update_position(&self, store_id: StoreId, position: RaftPosition) {
-        let (set, mut positions) = (self.set.lock(), self.positions.lock());
-        let current = positions.entry(store_id).or_default();
+        let mut positions = self.positions.lock();
+        let current = positions.all.entry(store_id).or_default();
         *current = position.max(*current);
-        let mut recorded =
-            Vec::from_iter(set.addresses.keys().map(|store_id| positions.get(store_id).copied()));
-        if !can_verify_log(&recorded) {
-            return;
+        let position = *current;
+        if position > *self.recorded_position.borrow() {
+            positions.above_quorum.insert(store_id, position);
         }
-        recorded.sort_unstable();
-        raise_value(
-            &self.majority_position,
-            recorded.into_iter().rev().nth(set.addresses.len() / 2).flatten(),
-        );
+        self.evaluate_quorums(&mut positions);
+    }
+
+    fn evaluate_quorums(&self, positions: &mut StorePositions) {
+        let sets = &self.configuration.borrow().sets;
+        if !*self.is_log_verified.borrow() && sets.iter().all(|set| set.can_verify_log(&positions.all)) {
+            self.is_log_verified.send_replace(true);
+        }
+        let recorded_positions = sets.iter().map(|set| set.find_recorded_position(&positions.above_quorum));
+        if let Some(recorded) = recorded_positions.min().flatten() {
+            raise_value(&self.recorded_position, recorded);
+            positions.above_quorum.retain(|_, position| *position > recorded);
+        }
     }
 
     /// Keeps the records of the current witnesses up to date until the term ends.
     pub(super) async fn maintain_records(&self) -> Result<(), NotLeader> {
         loop {
-            let set = self.set.lock().clone();
-            let updates = set
-                .addresses
-                .iter()
-                .filter_map(|(store_id, address)| Some(self.maintain_record(*store_id, address.as_ref()?)));
+            let addresses = self.configuration.borrow().addresses.clone();
+            let updates =
+                addresses.iter().map(|(store_id, address)| self.maintain_record(*store_id, address));
             let wait_for_change = async {
-                while *self.set.lock() == set {
+                while self.configuration.borrow().addresses == addresses {
                     sleep(self.transport.environment().settings.get_retry_base() / 100).await;
-                    let current_set = self.leadership.read_async(WitnessSet::new).await;
-                    *self.set.lock() = current_set;
+                    self.update_configuration().await;
                 }
             };
             tokio::select! {
@@ -159,6 +198,13 @@ impl Witnesses {
                 () = wait_for_change => {}
             }
         }
+    }
+
+    async fn update_configuration(&self) {
+        let needs_verification = !*self.is_log_verified.borrow();
+        let read_configuration = move |state: &ClusterState| Configuration::new(state, needs_verification);
+        self.configuration.send_replace(self.leadership.read_async(read_configuration).await);
+        self.evaluate_quorums(&mut self.positions.lock());
     }
 
     /// Makes the stores that cannot connect to this server accept the writes of its generation, which must have been verified.

@@ -4,6 +4,7 @@ mod admission;
 mod directory_moves;
 mod disks;
 mod merging;
+mod outages;
 mod progress;
 mod seeds;
 mod sessions;

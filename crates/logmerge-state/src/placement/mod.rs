@@ -276,6 +276,12 @@ impl Placement {
         self.colocated_group_count = self.map.groups.iter().filter(is_colocated).count() as u64;
     }
 
+    /// Returns the stores that are active or receive writes.
+    pub fn list_stores_in_use(&self) -> BTreeSet<StoreId> {
+        let members = self.map.groups.iter().flat_map(|group| group.stores.iter().copied());
+        members.chain(self.list_active_stores()).collect()
+    }
+
     fn list_active_stores(&self) -> Vec<StoreId> {
         let stores = self.stores.iter().filter(|(_, store)| store.membership == StoreMembership::Active);
         stores.map(|(&store_id, _)| store_id).collect()

@@ -84,6 +84,11 @@ impl StoreConnection {
         self.rpc_client.is_down()
     }
 
+    /// Whether the store is down or has stopped answering pings.
+    pub fn is_unresponsive(&self) -> bool {
+        self.is_down() || self.rpc_client.is_silent()
+    }
+
     /// Sends an empty read, unless one is pending, so that [`Self::is_down`] becomes current.
     pub fn probe_connection(&self) {
         let mut connection_probe = self.connection_probe.lock();

@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_format::{BlockError, BlockId, SegmentId, StoreId};
-use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
+use logmerge_rpc::messages::{ClusterMap, PlacementGroup, ServerRequest, ServerResponse};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Counter, HashMap};
 use parking_lot::{Mutex, RwLock};
@@ -25,6 +25,11 @@ pub(crate) use self::connection::StoreConnection;
 pub use self::segment_writer::{SegmentAllocator, SegmentWriter};
 use crate::protocol::{MAX_LISTED_SEGMENTS, StoreRequest, StoreResponse};
 
+/// If a writer would have to try more segments than this on average, it waits for the stores instead.
+const MAX_SEGMENTS_PER_WRITABLE_SEGMENT: usize = 4;
+/// The share of writable groups is estimated from this many.
+const SAMPLED_GROUP_COUNT: usize = 256;
+
 /// A cluster map that has placement groups, with a connection for each store.
 pub(crate) struct Placement {
     pub map: Arc<ClusterMap>,
@@ -35,6 +40,22 @@ pub(crate) struct Placement {
 impl Placement {
     fn get_connections(&self, store_ids: &[StoreId]) -> Vec<&Arc<StoreConnection>> {
         store_ids.iter().filter_map(|store_id| self.connections.get(store_id)).collect()
+    }
+
+    fn has_responsive_majority(&self, group: &PlacementGroup) -> bool {
+        let connections = group.stores.iter().filter_map(|store_id| self.connections.get(store_id));
+        connections.filter(|connection| !connection.is_unresponsive()).count() > group.stores.len() / 2
+    }
+
+    /// Whether the group of `segment_id` has no responsive majority, while enough other groups have one.
+    fn should_avoid_segment(&self, segment_id: SegmentId) -> bool {
+        if self.has_responsive_majority(self.map.get_group(segment_id)) {
+            return false;
+        }
+        let sampled_groups = &self.map.groups[..self.map.groups.len().min(SAMPLED_GROUP_COUNT)];
+        let writable_count =
+            sampled_groups.iter().filter(|group| self.has_responsive_majority(group)).count();
+        writable_count * MAX_SEGMENTS_PER_WRITABLE_SEGMENT >= sampled_groups.len()
     }
 
     /// Returns the stores that may hold `segment_id`, in the order to try them. `seed` spreads the load.
@@ -183,6 +204,10 @@ impl BlockClient {
             false => placement,
         };
         placement.connections.values().filter(|store| store.is_down()).map(|store| store.store_id).collect()
+    }
+
+    fn should_avoid_segment(&self, segment_id: SegmentId) -> bool {
+        self.0.placement.read().as_ref().is_some_and(|placement| placement.should_avoid_segment(segment_id))
     }
 
     fn get_lease(&self) -> Duration {

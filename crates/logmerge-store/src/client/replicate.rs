@@ -3,6 +3,9 @@
 //! Acknowledgements count together only under one group epoch, that of the request. When the group's stores or their
 //! addresses change, the batch is sent to every replica again. When only the epoch rises, the batch finishes under the
 //! old one, and the flush confirms it.
+//!
+//! A write to a group without a responsive majority fails at once if other groups are writable. Its caller repeats the
+//! commit or the merge attempt in new segments, and the writer skips those of such groups.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -21,6 +24,8 @@ use crate::protocol::{Block, RequestError, StoreRequest, StoreResponse};
 
 /// A replica that failed is tried again after `Settings::get_retry_base() / RETRY_DELAY_DIVISOR`: 200 ms by default.
 const RETRY_DELAY_DIVISOR: u32 = 50;
+/// A pending write checks its replicas this often: every 100 ms by default.
+const CHECKS_PER_LEASE: u32 = 100;
 /// A write fails when errors have ruled out a majority for this long. Waiting for a busy replica does not count.
 const WRITE_TIMEOUT_LEASES: u32 = 2;
 
@@ -34,6 +39,8 @@ enum WriteOutcome {
     ReplicasChanged,
     /// So many replicas are full or have a failing disk that the rest are no majority.
     Refused,
+    /// The group has no responsive majority, and the writer should use another segment.
+    Abandoned,
     TimedOut,
 }
 
@@ -75,6 +82,9 @@ impl BlockClient {
                 WriteOutcome::Durable { epoch } => return Ok(epoch),
                 WriteOutcome::ReplicasChanged => errors.clear(),
                 WriteOutcome::Refused => break format!("write refused (segment_id={segment_id})"),
+                WriteOutcome::Abandoned => {
+                    break format!("no majority of the placement group answers (segment_id={segment_id})");
+                }
                 WriteOutcome::TimedOut => {
                     break format!("write timed out (segment_id={segment_id}, timeout={write_timeout:?})");
                 }
@@ -112,7 +122,9 @@ impl BlockClient {
         let mut deadline = None;
         let mut is_epoch_stale = false;
         // A silent replica has failed by then, so any that is still pending is connected and busy.
-        let mut progress_timer = pin!(sleep(self.get_lease() * 2 / 3).fuse());
+        let busy_time = Instant::now() + self.get_lease() * 2 / 3;
+        let check_interval = self.get_lease() / CHECKS_PER_LEASE;
+        let mut check_timer = pin!(sleep(check_interval).fuse());
 
         while group.stores.len() - pending_ids.len() - failed_ids.len() < majority_count {
             if !failed_ids.is_empty() && retry_timer.is_terminated() {
@@ -134,10 +146,12 @@ impl BlockClient {
                     is_stale
                 }
                 _ = refresh => false,
-                () = progress_timer => {
-                    self.0.write_progress_count.fetch_add(deadline.is_none().into(), Ordering::Relaxed);
-                    progress_timer.set(sleep(self.get_lease() / 20).fuse());
-                    continue;
+                () = check_timer => {
+                    if deadline.is_none() && Instant::now() >= busy_time {
+                        self.0.write_progress_count.fetch_add(1, Ordering::Relaxed);
+                    }
+                    check_timer.set(sleep(check_interval).fuse());
+                    false
                 }
                 () = retry_timer => {
                     writes.extend(start_writes(&failed_ids));
@@ -153,6 +167,11 @@ impl BlockClient {
             if errors.values().filter(|error| is_refusal(error)).count() > group.stores.len() - majority_count
             {
                 return WriteOutcome::Refused;
+            }
+            if placement.should_avoid_segment(segment_id) {
+                // Stores often fail together, and each silent one would delay another write.
+                placement.connections.values().for_each(|connection| connection.probe_connection());
+                return WriteOutcome::Abandoned;
             }
             let failures = errors.values().filter(|error| !matches!(error, RequestError::Overloaded { .. }));
             if failures.count() <= group.stores.len() - majority_count {

@@ -179,6 +179,16 @@ impl SegmentWriter {
         std::mem::take(&mut self.finished_segments)
     }
 
+    async fn allocate_writable_segment(&mut self) -> Result<SegmentId, BlockError> {
+        loop {
+            let segment_id = self.allocator.allocate_segment().await?;
+            if !self.client.should_avoid_segment(segment_id) {
+                return Ok(segment_id);
+            }
+            self.finished_segments.push(segment_id);
+        }
+    }
+
     fn begin_call(&mut self) -> Result<(), BlockError> {
         if std::mem::replace(&mut self.is_poisoned, true) {
             return Err(BlockError::Unavailable("an earlier write failed or was cancelled".to_owned()));
@@ -192,6 +202,9 @@ impl BlockWriter for SegmentWriter {
     async fn write_block(&mut self, contents: Bytes) -> Result<BlockRef, BlockError> {
         assert!(contents.len() <= MAX_BLOCK_BYTES, "block is too long (length_bytes={})", contents.len());
         self.begin_call()?;
+        if self.next_id.is_some_and(|id| self.client.should_avoid_segment(id.segment_id)) {
+            self.finish_segment();
+        }
         if (self.next_id.is_none() || self.unflushed.batch_bytes >= BATCH_BYTES)
             && let Some(write) = self.unflushed.take_batch(&self.client)
         {
@@ -200,7 +213,7 @@ impl BlockWriter for SegmentWriter {
         self.unflushed.wait_for_batches(self.max_batch_count - 1).await?;
         let id = match self.next_id {
             Some(id) => id,
-            None => BlockId { segment_id: self.allocator.allocate_segment().await?, block_index: 0 },
+            None => BlockId { segment_id: self.allocate_writable_segment().await?, block_index: 0 },
         };
         self.next_id = Some(BlockId { block_index: id.block_index + 1, ..id });
         self.segment_bytes += contents.len();
