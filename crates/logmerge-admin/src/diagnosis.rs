@@ -1,8 +1,11 @@
 //! Describes what is wrong with a cluster, and what its administrator should do.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use logmerge_rpc::messages::{
-    ClusterStatus, MAX_CLOCK_LEAD, REPLICA_COUNT, RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
+    ClusterStatus, FailureScope, MAX_CLOCK_LEAD, MAX_SEGMENTS_PER_WRITABLE_SEGMENT, REPLICA_COUNT,
+    RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
 };
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
@@ -30,17 +33,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
              replace no disk that still works.".into(),
         );
     }
-    if status.waiting_for_stores {
-        problems.push(
-            "Commits are blocked, and so are reads: the servers have restarted, and too few stores have confirmed that \
-             their log is current. The figures above may be outdated. Start the stores below.".into(),
-        );
-    } else if status.unwritable_groups > 0 {
-        problems.push(format!(
-            "Commits are blocked: {} placement groups have no majority of writable stores. Start or repair the stores below.",
-            status.unwritable_groups
-        ));
-    }
+    problems.extend(describe_store_outage(status));
     for client in &status.blocking_clients {
         problems.push(format!(
             "Client {} ({}) has kept other clients waiting for {:.0} s. {} Check that it is running and reaches the \
@@ -121,6 +114,20 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
             status.colocated_groups
         ));
     }
+    let domains = BTreeSet::from_iter(
+        (status.stores.iter().filter(|store| store.groups > 0))
+            .map(|store| store.failure_domain.trim().to_lowercase()),
+    );
+    if domains.len() > 1
+        && status.colocated_groups == 0
+        && status.tolerated_failure < Some(FailureScope::FailureDomain)
+    {
+        problems.push(format!(
+            "The loss of one of the {} failure domains can block commits, since it has two replicas of some blocks. Spread the \
+             stores over three hosts in three failure domains.",
+            domains.len()
+        ));
+    }
     // A client's lease can be four times the leader's.
     if status.file_time_lead_seconds as f64 > MAX_CLOCK_LEAD.as_secs_f64() + 4.0 * status.lease_seconds {
         problems.push(format!(
@@ -138,6 +145,36 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     }
     problems.extend(describe_merge_problem(status, settings));
     problems
+}
+
+fn describe_store_outage(status: &ClusterStatus) -> Option<String> {
+    let &ClusterStatus { unwritable_groups, placement_groups, .. } = status;
+    let witnesses = Vec::from_iter(status.witnesses.iter().map(ToString::to_string)).join(", ");
+    let writable_count = placement_groups.saturating_sub(unwritable_groups);
+    Some(if status.waiting_for_stores {
+        format!(
+            "Commits are blocked, and so are reads: the servers have restarted, and too few stores have confirmed that \
+             their log is current. That needs over half of the stores, and most of the witnesses: stores {witnesses}. The \
+             figures above may be outdated. Start the stores below."
+        )
+    } else if writable_count * (MAX_SEGMENTS_PER_WRITABLE_SEGMENT as u64) < placement_groups {
+        format!(
+            "Commits are blocked: {unwritable_groups} placement groups have no majority of writable stores. Start or repair \
+             the stores below."
+        )
+    } else if status.waiting_for_witnesses {
+        format!(
+            "Commits are blocked: they need half of the stores, or most of the witnesses: stores {witnesses}. Start or \
+             repair the stores below."
+        )
+    } else if unwritable_groups > 0 {
+        format!(
+            "{unwritable_groups} of {placement_groups} placement groups have no majority of writable stores. Commits use the \
+             other groups, but some blocks have at most one replica. Start or repair the stores below."
+        )
+    } else {
+        return None;
+    })
 }
 
 fn describe_refusal(reason: &str) -> String {
@@ -292,7 +329,7 @@ pub(crate) async fn describe_missing_leader(transport: &Transport) -> String {
     } else {
         let indexes: Vec<_> = errors.iter().map(|(index, _)| index.to_string()).collect();
         format!(
-            "A cluster that has lost its quorum needs every server. Start those below, on an empty data directory \
+            "A cluster that has lost its quorum needs every server, or four of five with their disks. Start those below, on an empty data directory \
              if the disk is lost. Only if that is impossible, run `logmerge recover --lost-servers {}`.",
             indexes.join(",")
         )
@@ -302,6 +339,8 @@ pub(crate) async fn describe_missing_leader(transport: &Transport) -> String {
 
 #[cfg(test)]
 mod tests {
+    use logmerge_format::StoreId;
+
     use super::*;
 
     fn add_store(status: &mut ClusterStatus) -> &mut StoreStatus {
@@ -321,7 +360,18 @@ mod tests {
             |status| add_store(status).refusal = Some("mismatch".into()),
             "refuses connections: mismatch",
         );
-        assert_problem(|status| status.unwritable_groups = 1, "Commits are blocked");
+        assert_problem(
+            |status| (status.unwritable_groups, status.placement_groups) = (4, 5),
+            "Commits are blocked",
+        );
+        assert_problem(
+            |status| (status.unwritable_groups, status.placement_groups) = (3, 4),
+            "Commits use the other",
+        );
+        assert_problem(
+            |status| (status.waiting_for_witnesses, status.witnesses) = (true, [7, 10].map(StoreId).into()),
+            "witnesses: stores 7, 10.",
+        );
         assert_problem(|status| add_store(status).write_error = Some("EIO".into()), "EIO. Free space");
         assert_problem(|status| add_store(status).misses_writes = true, "every client and worker reaches it");
         assert_problem(|status| add_store(status).missing_blocks = 7, "7 blocks to copy");

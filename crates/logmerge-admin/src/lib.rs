@@ -3,6 +3,7 @@
 mod diagnosis;
 mod recovery;
 mod upgrade;
+mod stop_check;
 
 use std::time::Duration;
 

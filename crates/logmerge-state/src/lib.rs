@@ -37,8 +37,8 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId, Version};
 use logmerge_raft::{DeferredChange, ReplayRules, StateMachine};
 use logmerge_rpc::messages::{
-    ClusterMap, CommitOutcome, CommitRecord, FenceRecord, SegmentBatch, ServerId, ShardMap, StoreMembership,
-    View,
+    ClusterMap, CommitOutcome, CommitRecord, FailureScope, FenceRecord, SegmentBatch, ServerId, ShardMap,
+    StoreMembership, View,
 };
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +47,7 @@ pub use self::host_state::{HostState, Registrations};
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
 pub use self::limits::{CutLimit, Limits};
 pub use self::lock_history::{LockGrant, LockHistory, LockHistoryCommand};
-use self::placement::{FailureDomains, Placement};
+use self::placement::{FailureDomains, MIN_GROUP_COUNT, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
 pub use self::placement::{PlacementPlanner, ReconciledEpochs};
 pub use self::round::{
@@ -158,7 +158,11 @@ pub enum Command {
 impl Command {
     /// Returns an `InitializeMap` that spreads the groups over `stores`.
     pub fn plan_initial_map(stores: Vec<StoreSpec>) -> Self {
-        Self::InitializeMap { groups: placement::assign_groups(&stores, FailureDomains::new), stores }
+        let group_count = placement::compute_group_count(stores.len());
+        Self::InitializeMap {
+            groups: placement::assign_groups(&stores, group_count, FailureDomains::new),
+            stores,
+        }
     }
 }
 
@@ -300,12 +304,15 @@ impl ClusterState {
             Command::InitializeMapVersion1 { stores } => {
                 let stores = Vec::from_iter(stores.into_iter().map(Into::into));
                 self.initialize_map(
-                    placement::assign_groups(&stores, |_| FailureDomains::default()),
+                    placement::assign_groups(&stores, MIN_GROUP_COUNT, |_| FailureDomains::default()),
                     stores,
                 )?;
             }
             Command::InitializeMapVersion3 { stores } => {
-                self.initialize_map(placement::assign_groups(&stores, FailureDomains::new), stores)?;
+                self.initialize_map(
+                    placement::assign_groups(&stores, MIN_GROUP_COUNT, FailureDomains::new),
+                    stores,
+                )?;
             }
             Command::InitializeMap { stores, groups } => self.initialize_map(groups, stores)?,
             Command::RegisterStoreVersion1(store) => {
@@ -385,6 +392,14 @@ impl ClusterState {
 
     pub fn get_store_capacity_bytes(&self, store_id: StoreId) -> Result<u64, String> {
         self.placement.get_store_capacity_bytes(store_id)
+    }
+
+    pub fn find_tolerated_failure(&self) -> Option<FailureScope> {
+        self.placement.find_tolerated_failure()
+    }
+
+    pub fn get_store_failure_domain(&self, store_id: StoreId) -> Option<String> {
+        Some(self.placement.get_store(store_id).ok()?.get_failure_domain())
     }
 
     pub fn count_colocated_groups(&self) -> u64 {

@@ -52,11 +52,11 @@ pub enum CutLimit {
 
 impl CutLimit {
     pub(crate) fn compute_bytes(self, placement: &Placement) -> u64 {
-        const VERSION_3_IMBALANCE_MARGIN_PERCENT: u128 = 10;
+        const VERSION_3_IMBALANCE_MARGIN_PERCENT: u64 = 10;
         if let Self::Bytes(limit_bytes) = self {
             return limit_bytes;
         }
-        let capacity_bytes = placement.compute_capacity_bytes(VERSION_3_IMBALANCE_MARGIN_PERCENT);
+        let capacity_bytes = placement.compute_capacity_bytes(|_| VERSION_3_IMBALANCE_MARGIN_PERCENT);
         let max_reserve_bytes = if self == Self::Version3 { capacity_bytes / 2 } else { u64::MAX };
         (capacity_bytes / 100 * 8).max(16 << 20).min(max_reserve_bytes) / 4
     }

@@ -90,9 +90,7 @@ impl ClusterState {
         let mut witnesses = Vec::new();
         for store_ids in [candidates, failed_witnesses] {
             while witnesses.len() < REPLICA_COUNT
-                && let Some(&store_id) = (store_ids.iter())
-                    .filter(|store_id| !witnesses.contains(*store_id))
-                    .min_by_key(|store_id| domains.compute_overlap(**store_id, &witnesses))
+                && let Some((store_id, _)) = domains.find_least_overlap(store_ids.iter().copied(), &witnesses)
             {
                 witnesses.push(store_id);
             }

@@ -1,10 +1,16 @@
 //! The rows that `status` and `top` print.
 
+use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::time::{Duration, UNIX_EPOCH};
 
-use logmerge_rpc::messages::{ClusterStatus, ServerCondition, ServerId, ShardLoad, StoreMembership};
+use logmerge_rpc::messages::{
+    ClusterStatus, FailureScope, ServerCondition, ServerId, ShardLoad, StoreMembership, StoreStatus,
+};
 use logmerge_runtime::{ByteSize, Settings};
+
+/// More healthy stores than this share one row.
+const MAX_LISTED_HEALTHY_STORES: usize = 8;
 
 pub fn format_row(label: &str, value: impl Display) -> String {
     format!("{label:<11} {value}")
@@ -80,7 +86,7 @@ pub fn format_shard_load(load: &ShardLoad) -> String {
     }
 }
 
-pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
+pub fn format_servers(status: &ClusterStatus) -> impl Iterator<Item = String> {
     let servers = status.servers.iter().map(|server| {
         let is_leader = status.leader == Some(server.index);
         let state = if is_leader { "leader" } else { describe_node(server.up, server.caught_up) };
@@ -100,27 +106,65 @@ pub fn format_nodes(status: &ClusterStatus) -> impl Iterator<Item = String> {
         let load = format_shard_load(&server.load);
         format_row(&format_server_label(server.id), format!("{}  {state}, no vote{load}", server.address))
     });
-    let stores = status.stores.iter().map(|store| {
-        let state = if store.write_error.is_some() {
-            "CANNOT WRITE"
-        } else if store.unreachable {
-            "UNREACHABLE"
-        } else if store.misses_writes {
-            "MISSES WRITES"
-        } else {
-            describe_node(store.up, store.caught_up)
-        };
-        let membership = match store.membership {
-            StoreMembership::Active => "",
-            _ if store.is_drained() => ", drained",
-            _ => ", draining",
-        };
-        let [used, capacity] = [store.used_bytes, store.capacity_bytes].map(ByteSize);
-        let usage = if store.up { format!(", {used} of {capacity} used") } else { String::new() };
-        format_row(
-            &format!("store {}", store.index),
-            format!("{}  {state}{membership}{usage}", store.address),
-        )
-    });
-    servers.chain(shard_servers).chain(stores)
+    servers.chain(shard_servers)
+}
+
+fn format_store(store: &StoreStatus, is_witness: bool) -> String {
+    let state = if store.write_error.is_some() {
+        "CANNOT WRITE"
+    } else if store.unreachable {
+        "UNREACHABLE"
+    } else if store.misses_writes {
+        "MISSES WRITES"
+    } else {
+        describe_node(store.up, store.caught_up)
+    };
+    let membership = match store.membership {
+        StoreMembership::Active => "",
+        _ if store.is_drained() => ", drained",
+        _ => ", draining",
+    };
+    let [used, capacity] = [store.used_bytes, store.capacity_bytes].map(ByteSize);
+    let usage = if store.up { format!(", {used} of {capacity} used") } else { String::new() };
+    let role = if is_witness { ", witness" } else { "" };
+    let StoreStatus { index, address, failure_domain, .. } = store;
+    format_row(
+        &format!("store {index}"),
+        format!("{address}  {state}{membership}{usage}, in {}{role}", failure_domain.escape_debug()),
+    )
+}
+
+fn summarize_stores(stores: &[&StoreStatus]) -> String {
+    let domain_count = BTreeSet::from_iter(stores.iter().map(|store| &store.failure_domain)).len();
+    let percentages =
+        stores.iter().map(|store| store.used_bytes.saturating_mul(100) / store.capacity_bytes.max(1));
+    let [least, most] = [percentages.clone().min(), percentages.max()].map(Option::unwrap_or_default);
+    let domains = if domain_count == 1 { "failure domain" } else { "failure domains" };
+    format_row(
+        "stores",
+        format!("{} up, in {domain_count} {domains}, {least}% to {most}% used", stores.len()),
+    )
+}
+
+pub fn format_stores(status: &ClusterStatus, lists_all: bool) -> Vec<String> {
+    let tolerance = match status.tolerated_failure {
+        Some(FailureScope::FailureDomain) => "survives the loss of any one failure domain",
+        Some(FailureScope::Host) => "survives the loss of any one host, but NOT of a failure domain",
+        Some(FailureScope::Store) => "survives the loss of any one store, but NOT of a host",
+        None => "does NOT survive the loss of a store",
+    };
+    let mut rows = vec![format_row("placement", format!("{} groups, {tolerance}", status.placement_groups))];
+    let (healthy_stores, mut listed_stores): (Vec<_>, Vec<_>) = status
+        .stores
+        .iter()
+        .partition(|store| store.caught_up && store.membership == StoreMembership::Active);
+    if lists_all || healthy_stores.len() <= MAX_LISTED_HEALTHY_STORES {
+        listed_stores = status.stores.iter().collect();
+    } else {
+        rows.push(summarize_stores(&healthy_stores));
+    }
+    rows.extend(
+        listed_stores.into_iter().map(|store| format_store(store, status.witnesses.contains(&store.index))),
+    );
+    rows
 }

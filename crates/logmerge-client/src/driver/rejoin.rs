@@ -36,10 +36,10 @@ pub(crate) async fn wait_for_stores(shared: &Shared) {
     }
 }
 
-fn count_unwritable_groups(map: &ClusterMap, reached_ids: &BTreeSet<StoreId>) -> u64 {
-    let lacks_majority =
-        |ids: &[StoreId]| ids.iter().filter(|id| reached_ids.contains(id)).count() * 2 <= ids.len();
-    map.groups.iter().filter(|group| lacks_majority(&group.stores)).count() as u64
+/// Whether at most `limit` groups lack a majority in `reached_ids`.
+fn has_few_unwritable_groups(map: &ClusterMap, reached_ids: &BTreeSet<StoreId>, limit: u64) -> bool {
+    let mut groups = map.groups.iter().filter(|group| !group.has_majority(|id| reached_ids.contains(&id)));
+    groups.nth(limit as usize).is_none()
 }
 
 /// Whether this client can write to as many placement groups as the leader considers writable.
@@ -48,7 +48,7 @@ async fn has_store_connectivity(shared: &Shared) -> bool {
     // Silent stores come last, since each would take a timeout.
     let answered_ids = find_answering_stores(shared, &map).await;
     let mut unwritable_limit = 0;
-    if count_unwritable_groups(&map, &answered_ids) > 0 {
+    if !has_few_unwritable_groups(&map, &answered_ids, 0) {
         unwritable_limit = fetch_unwritable_count(shared).await.unwrap_or(0);
     }
     let mut store_ids = Vec::from_iter(map.store_addresses.keys().copied());
@@ -59,7 +59,7 @@ async fn has_store_connectivity(shared: &Shared) -> bool {
     let mut reached_ids = BTreeSet::new();
     while let Some(answer) = answers.next().await {
         reached_ids.extend(answer);
-        if count_unwritable_groups(&map, &reached_ids) <= unwritable_limit {
+        if has_few_unwritable_groups(&map, &reached_ids, unwritable_limit) {
             return true;
         }
     }
@@ -82,7 +82,7 @@ async fn find_answering_stores(shared: &Shared, map: &ClusterMap) -> BTreeSet<St
         probes.take_until(tokio::time::sleep(shared.settings().compute_lock_timeouts().store_probe_timeout))
     );
     let mut answered_ids = BTreeSet::new();
-    while count_unwritable_groups(map, &answered_ids) > 0
+    while !has_few_unwritable_groups(map, &answered_ids, 0)
         && let Some(answer) = answers.next().await
     {
         answered_ids.extend(answer);

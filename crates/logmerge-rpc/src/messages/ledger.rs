@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 
 /// The number of stores in a placement group, if the cluster has that many.
 pub const REPLICA_COUNT: usize = 3;
+/// If a writer would have to try more segments than this on average to find a writable group, it waits for the stores.
+pub const MAX_SEGMENTS_PER_WRITABLE_SEGMENT: usize = 4;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterMap {
@@ -42,6 +44,10 @@ pub enum StoreMembership {
 }
 
 impl PlacementGroup {
+    pub fn has_majority(&self, is_counted: impl Fn(StoreId) -> bool) -> bool {
+        self.stores.iter().filter(|store_id| is_counted(**store_id)).count() > self.stores.len() / 2
+    }
+
     /// Leaving stores included.
     pub fn contains_store(&self, store_id: StoreId) -> bool {
         self.stores.contains(&store_id) || self.leaving_stores.contains(&store_id)

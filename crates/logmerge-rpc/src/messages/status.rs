@@ -39,6 +39,9 @@ pub struct ClusterStatus {
     /// Credit requests that this leader delayed or refused because of the backlog.
     pub throttled_count: u64,
     pub ledger_version: u64,
+    pub placement_groups: u64,
+    /// The widest failure that leaves a majority of every placement group, if all stores are up.
+    pub tolerated_failure: Option<FailureScope>,
     /// Placement groups with a replica that is moving to another store.
     pub moving_groups: u64,
     /// Placement groups in which no majority of the stores is up and accepts writes.
@@ -53,8 +56,19 @@ pub struct ClusterStatus {
     pub stores: Vec<StoreStatus>,
     /// The stores that record the position of each commit. While they are being replaced, the old and the new ones.
     pub witnesses: BTreeSet<StoreId>,
+    /// Commits wait, because neither most witnesses nor half of the stores are up and accept writes.
+    pub waiting_for_witnesses: bool,
     pub store_partitions: Vec<StorePartition>,
     pub refused_peers: Vec<RefusedPeer>,
+}
+
+/// The stores that fail together, from the fewest to the most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FailureScope {
+    Store,
+    Host,
+    FailureDomain,
 }
 
 /// A uid that can change nothing through one client.
@@ -155,7 +169,11 @@ pub struct ShardServerStatus {
 pub struct StoreStatus {
     pub index: StoreId,
     pub address: String,
+    /// As configured, or else the host.
+    pub failure_domain: String,
     pub up: bool,
+    /// The time since its last report, or since the start of the leader's term.
+    pub silent_seconds: f64,
     pub caught_up: bool,
     pub used_bytes: u64,
     pub capacity_bytes: u64,

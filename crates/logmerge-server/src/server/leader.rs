@@ -58,7 +58,10 @@ pub(super) async fn initialize_map(
             has_blocks: false,
             failure_domain: store.failure_domain.clone(),
         });
-        leadership.propose(Command::plan_initial_map(stores.collect())).await?;
+        let stores = stores.collect();
+        let command =
+            transport.environment().executor.run_blocking(|| Command::plan_initial_map(stores)).await;
+        leadership.propose(command).await?;
     }
     Ok(())
 }

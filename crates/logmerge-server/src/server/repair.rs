@@ -15,6 +15,8 @@ use crate::session::compute_merge_reserve;
 const REQUIRED_RESERVE_FACTOR: u64 = 2;
 /// The ledger is scanned again after this long for each of its segments, which bounds the CPU time of the scans.
 const SCAN_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(50);
+/// Planning takes at most a tenth of a core.
+const PLANNING_INTERVAL_FACTOR: u32 = 9;
 
 /// Returns the bytes of each placement group, and the time of the next scan.
 async fn scan_group_sizes(state: ClusterState) -> (Vec<u64>, Instant) {
@@ -32,6 +34,29 @@ fn create_planner(state: &ClusterState) -> PlacementPlanner<'_> {
     state.create_placement_planner(used_bytes + REQUIRED_RESERVE_FACTOR * compute_merge_reserve(used_bytes))
 }
 
+/// What the leader has concluded from the stores' reports.
+struct StoreReports {
+    memberships: Vec<(StoreId, StoreMembership)>,
+    unwritable_stores: Vec<StoreId>,
+    epochs: ReconciledEpochs,
+}
+
+/// Can take seconds for a thousand stores.
+fn plan_changes(state: &ClusterState, reports: StoreReports, group_sizes: &[u64]) -> Vec<PlacementChange> {
+    for (store_id, membership) in reports.memberships {
+        if create_planner(state).check_membership(store_id, membership).is_ok() {
+            return vec![PlacementChange::SetMembership { store_id, membership }];
+        }
+    }
+    let planner = create_planner(state).with_unwritable_stores(reports.unwritable_stores);
+    let mut changes = planner.plan_changes(&reports.epochs, group_sizes);
+    if state.needs_block_verification {
+        // A leaving store may have the only copies that match their references.
+        changes.retain(|change| !matches!(change, PlacementChange::FinishMove { .. }));
+    }
+    changes
+}
+
 impl Leader {
     /// The inner error is the reason for a refusal.
     pub(super) async fn set_store_membership(
@@ -43,7 +68,7 @@ impl Leader {
             let state = self.leadership.read(ClusterState::clone);
             let result = create_planner(&state).check_membership(store_id, membership);
             let change = PlacementChange::SetMembership { store_id, membership };
-            if result.is_err() || self.propose_changes(&state, vec![change]).await? {
+            if result.is_err() || self.propose_changes(state.cluster_map().epoch, vec![change]).await? {
                 return Ok(result);
             }
         }
@@ -51,43 +76,43 @@ impl Leader {
 
     pub(super) async fn repair_placement(&self) -> Result<(), NotLeader> {
         let (mut group_sizes, mut next_scan_time) = (Vec::new(), Instant::now());
+        let mut planning_duration = Duration::ZERO;
         loop {
-            tokio::time::sleep(self.lease() / 10).await;
-            if Instant::now() >= next_scan_time {
+            tokio::time::sleep((self.lease() / 10).max(planning_duration * PLANNING_INTERVAL_FACTOR)).await;
+            let group_count = self.leadership.read(|state| state.cluster_map().groups.len());
+            if Instant::now() >= next_scan_time || group_sizes.len() != group_count {
                 (group_sizes, next_scan_time) =
-                    scan_group_sizes(self.leadership.read(ClusterState::clone)).await;
+                    scan_group_sizes(self.leadership.read(ClusterState::clone_without_log_index)).await;
             }
-            let state = self.leadership.read(ClusterState::clone);
-            let mut changes = match self.detect_membership_change(&state) {
-                Some(change) => vec![change],
-                None => create_planner(&state)
-                    .with_unwritable_stores(self.list_unwritable_stores())
-                    .plan_changes(&self.get_reconciled_epochs(), &group_sizes),
+            let state = self.leadership.read(ClusterState::clone_without_log_index);
+            let (map_epoch, start_time) = (state.cluster_map().epoch, Instant::now());
+            let reports = StoreReports {
+                memberships: self.list_due_memberships(&state),
+                unwritable_stores: self.list_unwritable_stores(),
+                epochs: self.get_reconciled_epochs(),
             };
-            if state.needs_block_verification {
-                // A leaving store may have the only copies that match their references.
-                changes.retain(|change| !matches!(change, PlacementChange::FinishMove { .. }));
-            }
+            let (executor, group_sizes) = (self.transport.environment().executor, group_sizes.clone());
+            let changes = executor.run_blocking(move || plan_changes(&state, reports, &group_sizes)).await;
+            planning_duration = start_time.elapsed();
             if !changes.is_empty() {
-                self.propose_changes(&state, changes).await?;
+                self.propose_changes(map_epoch, changes).await?;
             }
         }
     }
 
-    /// Finds a store that has been silent for `store_failure_timeout` and can be replaced, or a failed one that is up.
-    fn detect_membership_change(&self, state: &ClusterState) -> Option<PlacementChange> {
+    /// Lists the stores that have been silent for `store_failure_timeout`, and the failed ones that are up.
+    fn list_due_memberships(&self, state: &ClusterState) -> Vec<(StoreId, StoreMembership)> {
         let failure_timeout = self.transport.environment().settings.store_failure_timeout;
-        state.cluster_map().store_addresses.keys().find_map(|&store_id| {
-            let membership = match (state.get_store_membership(store_id)?, self.is_store_up(store_id)) {
-                (StoreMembership::Failed, true) => StoreMembership::Active,
+        let memberships = state.cluster_map().store_addresses.keys().filter_map(|&store_id| {
+            match (state.get_store_membership(store_id)?, self.is_store_up(store_id)) {
+                (StoreMembership::Failed, true) => Some((store_id, StoreMembership::Active)),
                 (StoreMembership::Active, false) if self.get_store_silence(store_id) >= failure_timeout => {
-                    StoreMembership::Failed
+                    Some((store_id, StoreMembership::Failed))
                 }
-                _ => return None,
-            };
-            create_planner(state).check_membership(store_id, membership).ok()?;
-            Some(PlacementChange::SetMembership { store_id, membership })
-        })
+                _ => None,
+            }
+        });
+        memberships.collect()
     }
 
     fn list_unwritable_stores(&self) -> Vec<StoreId> {
@@ -108,13 +133,13 @@ impl Leader {
         epochs
     }
 
-    /// Returns false if the map is no longer that of `state`: a store may have restarted with an empty disk.
+    /// Returns false if the map is no longer that of `map_epoch`: a store may have restarted with an empty disk.
     async fn propose_changes(
         &self,
-        state: &ClusterState,
+        map_epoch: u64,
         changes: Vec<PlacementChange>,
     ) -> Result<bool, NotLeader> {
-        let (map_epoch, change_count, first_change) = (state.cluster_map().epoch, changes.len(), changes[0]);
+        let (change_count, first_change) = (changes.len(), changes[0]);
         let is_applied =
             self.leadership.propose(Command::ChangePlacement { map_epoch, changes }).await? == Output::Done;
         if is_applied {

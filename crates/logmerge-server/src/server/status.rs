@@ -1,5 +1,6 @@
 //! The cluster status, and the gauges that export its figures.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -49,6 +50,8 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
             needs_discard_fence: state.needs_discard_fence,
         },
         commit_count: state.commit_count(),
+        placement_groups: state.cluster_map().groups.len() as u64,
+        tolerated_failure: state.find_tolerated_failure(),
         moving_groups: state
             .cluster_map()
             .groups
@@ -63,17 +66,33 @@ fn build_replicated_status(state: &ClusterState, environment: &Environment) -> C
     }
 }
 
-fn build_replicated_store_status(state: &ClusterState, store_id: StoreId, address: &str) -> StoreStatus {
-    let groups = &state.cluster_map().groups;
-    StoreStatus {
-        index: store_id,
-        address: address.to_owned(),
-        membership: state.get_store_membership(store_id).unwrap_or_default(),
-        groups: groups.iter().filter(|group| group.stores.contains(&store_id)).count() as u64,
-        leaving_groups: groups.iter().filter(|group| group.leaving_stores.contains(&store_id)).count() as u64,
-        capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
-        ..StoreStatus::default()
+/// Returns the replicated figures of each store, with the highest epoch of its groups.
+fn list_replicated_store_statuses(state: &ClusterState) -> impl Iterator<Item = (StoreStatus, u64)> {
+    let map = state.cluster_map();
+    let create_status = |(&store_id, address): (&StoreId, &String)| {
+        let status = StoreStatus {
+            index: store_id,
+            address: address.clone(),
+            failure_domain: state.get_store_failure_domain(store_id).unwrap_or_default(),
+            membership: state.get_store_membership(store_id).unwrap_or_default(),
+            capacity_bytes: state.get_store_capacity_bytes(store_id).unwrap_or_default(),
+            ..StoreStatus::default()
+        };
+        (store_id, (status, 0))
+    };
+    let mut stores = BTreeMap::from_iter(map.store_addresses.iter().map(create_status));
+    for group in &map.groups {
+        for &store_id in &group.stores {
+            stores.entry(store_id).and_modify(|(status, epoch)| {
+                status.groups += 1;
+                *epoch = group.epoch.max(*epoch);
+            });
+        }
+        for &store_id in &group.leaving_stores {
+            stores.entry(store_id).and_modify(|(status, _)| status.leaving_groups += 1);
+        }
     }
+    stores.into_values()
 }
 
 impl Leader {
@@ -91,6 +110,12 @@ impl Leader {
         status.unreachable_hosts = self.shards.list_unreachable_hosts();
         status.shard_servers = self.list_shard_servers(state, &status.unreachable_hosts);
         status.stores = self.list_stores(state);
+        let writable_stores = status.stores.iter().filter(|store| store.up && store.write_error.is_none());
+        let writable_stores = writable_stores.map(|store| (store.index, ())).collect();
+        status.waiting_for_witnesses = state
+            .list_witness_sets()
+            .iter()
+            .any(|set| set.find_recorded_position(&writable_stores).is_none());
         status.refused_peers = self.transport.list_refused_peers();
         status.colocated_groups = state.count_colocated_groups();
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
@@ -182,21 +207,22 @@ impl Leader {
     }
 
     fn list_stores(&self, state: &ClusterState) -> Vec<StoreStatus> {
-        let map = state.cluster_map();
-        let statuses = map.store_addresses.iter().map(|(&store_id, address)| {
+        let statuses = list_replicated_store_statuses(state).map(|(status, group_epoch)| {
+            let (store_id, silent_seconds) =
+                (status.index, self.get_store_silence(status.index).as_secs_f64());
             let stores = self.store_health.lock();
             let report = stores.get(&store_id).map(|health| health.report.clone()).unwrap_or_default();
             let health = stores.get(&store_id).filter(|health| health.is_up());
             let up = health.is_some();
-            let mut groups = map.groups.iter().filter(|group| group.stores.contains(&store_id));
             StoreStatus {
                 missing_blocks: report.missing_block_count,
                 up,
+                silent_seconds,
                 caught_up: health.is_some_and(|health| {
                     health.is_reachable() && !health.lacks_blocks() && !health.misses_writes()
                 }) && report.write_error.is_none()
                     && !state.needs_block_verification
-                    && groups.all(|group| group.epoch <= report.reconciled_epoch),
+                    && group_epoch <= report.reconciled_epoch,
                 used_bytes: report.used_bytes,
                 reconciled_version: report.reconciled_version,
                 freed_version: report.freed_version,
@@ -206,7 +232,7 @@ impl Leader {
                 unreachable: health.is_some_and(StoreHealth::is_unreachable),
                 has_corrupt_blocks: report.has_corrupt_blocks,
                 misses_writes: health.is_some_and(StoreHealth::misses_writes),
-                ..build_replicated_store_status(state, store_id, address)
+                ..status
             }
         });
         statuses.collect()
@@ -232,12 +258,10 @@ impl Node {
             caught_up: health.up && health.caught_up,
             ..ServerStatus::default()
         }));
-        status.stores.extend(state.cluster_map().store_addresses.iter().map(|(&store_id, address)| {
-            StoreStatus {
-                up: witnesses.has_store_answered(store_id),
-                ..build_replicated_store_status(&state, store_id, address)
-            }
-        }));
+        let stores = list_replicated_store_statuses(&state).map(|(store, _)| store);
+        status.stores.extend(
+            stores.map(|store| StoreStatus { up: witnesses.has_store_answered(store.index), ..store }),
+        );
         status
     }
 

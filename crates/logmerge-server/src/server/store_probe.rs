@@ -15,6 +15,7 @@ use logmerge_format::StoreId;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::{ClusterMap, ServerRequest, ServerResponse};
 use logmerge_rpc::{Service, Transport};
+use logmerge_runtime::HashSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::leader::call_voters;
@@ -33,9 +34,8 @@ pub(super) async fn probe_stores(
 }
 
 pub(super) fn count_writable_groups(map: &ClusterMap, store_ids: &[StoreId]) -> usize {
-    let count_reachable =
-        |stores: &[StoreId]| stores.iter().filter(|store_id| store_ids.contains(store_id)).count();
-    map.groups.iter().filter(|group| count_reachable(&group.stores) > group.stores.len() / 2).count()
+    let store_ids = HashSet::from_iter(store_ids);
+    map.groups.iter().filter(|group| group.has_majority(|store_id| store_ids.contains(&store_id))).count()
 }
 
 impl Leader {

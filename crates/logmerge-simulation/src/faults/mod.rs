@@ -75,6 +75,10 @@ pub enum FaultKind {
     ShardServerDrain,
     /// A store is drained, and made active again before or after its groups have moved.
     StoreDrain,
+    /// A power loss of two witnesses, for longer than their replacement takes.
+    WitnessOutage,
+    /// A power loss of all servers, of which one returns only after the others have formed a generation.
+    RestartWithoutServer,
     SlowDisk,
     /// The disk fails from one of its next operations on, such as the sync of a write. A power loss follows.
     FailingDisk,
@@ -218,6 +222,8 @@ impl<'a> FaultInjector<'a> {
                 .contains(&Target::Node(NodeId::ShardServer(0)))
                 .then_some(FaultKind::ShardServerDrain),
         );
+        kinds.extend((self.cluster.config().stores.len() > 3).then_some(FaultKind::WitnessOutage));
+        kinds.extend((self.cluster.config().servers.len() > 3).then_some(FaultKind::RestartWithoutServer));
         if random.random_bool(0.25) {
             // Several clients then replay at once.
             kinds.extend(vec![FaultKind::InterruptedReplay; kinds.len()]);
@@ -354,13 +360,26 @@ impl<'a> FaultInjector<'a> {
             }
             (ClusterPowerLoss, _) => {
                 self.record_fault(fault);
-                let restarts = self.targets.iter().map(async |&target| {
-                    if self.reserved_targets.borrow_mut().insert(target) {
-                        self.restart_process(Fault { target, ..fault }, |_| {}).await;
-                        self.reserved_targets.borrow_mut().remove(&target);
-                    }
+                self.restart_processes(self.targets.iter().map(|&target| Fault { target, ..fault })).await;
+            }
+            (WitnessOutage, _) => {
+                let Some(leader) = self.cluster.find_leader() else { return };
+                self.record_fault(fault);
+                let set = self.cluster.get_server_state(leader).list_witness_sets().remove(0);
+                let targets = set.witnesses.sample(random, 2).map(|id| Target::Node(NodeId::Store(id.0)));
+                let duration = duration + LEASE / 2;
+                self.restart_processes(targets.map(|target| Fault { kind, target, duration })).await;
+            }
+            (RestartWithoutServer, _) => {
+                self.record_fault(fault);
+                let server_count = self.cluster.config().servers.len() as u32;
+                let late_index = random.random_range(0..server_count);
+                let faults = (0..server_count).map(|index| Fault {
+                    kind,
+                    target: Target::Node(NodeId::Server(index)),
+                    duration: if index == late_index { duration + LEASE } else { LEASE / 20 },
                 });
-                join_all(restarts).await;
+                self.restart_processes(faults).await;
             }
             _ if self.reserved_targets.borrow().contains(&target) => {}
             (_, Target::Node(node)) if kind.damages_data() && !self.try_mark_damaged(node) => {}
@@ -379,6 +398,17 @@ impl<'a> FaultInjector<'a> {
                 }
             }
         }
+    }
+
+    /// Skips the targets that another fault has stopped.
+    async fn restart_processes(&self, faults: impl Iterator<Item = Fault>) {
+        let restarts = faults.map(async |fault| {
+            if self.reserved_targets.borrow_mut().insert(fault.target) {
+                self.restart_process(fault, |_| {}).await;
+                self.reserved_targets.borrow_mut().remove(&fault.target);
+            }
+        });
+        join_all(restarts).await;
     }
 
     async fn inject_staggered_outage(&self, random: &mut Random) {

@@ -3,9 +3,20 @@
 use std::collections::BTreeMap;
 
 use logmerge_format::StoreId;
-use logmerge_runtime::parse_address;
+use logmerge_rpc::messages::{FailureScope, REPLICA_COUNT};
+use logmerge_runtime::{HashMap, parse_address};
 
-use super::Placement;
+use super::{Placement, StoreRecord};
+
+impl StoreRecord {
+    fn get_host(&self) -> String {
+        parse_address(&self.address).map_or_else(|_| self.address.clone(), |(host, _)| host)
+    }
+
+    pub fn get_failure_domain(&self) -> String {
+        self.failure_domain.clone().unwrap_or_else(|| self.get_host())
+    }
+}
 
 /// How many of a group's other replicas one would fail together with. Less is better, and hosts count first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -16,7 +27,7 @@ pub struct Overlap {
 
 /// The numbers of each store's host and failure domain. In the default, no two stores fail together.
 #[derive(Default)]
-pub struct FailureDomains(BTreeMap<StoreId, [usize; 2]>);
+pub struct FailureDomains(HashMap<StoreId, [usize; 2]>);
 
 impl FailureDomains {
     pub fn new(placement: &Placement) -> Self {
@@ -26,11 +37,7 @@ impl FailureDomains {
             *numbers.entry(name.trim().to_lowercase()).or_insert(next_number)
         };
         let locations = placement.stores.iter().map(|(&store_id, store)| {
-            let host = parse_address(&store.address).map_or_else(|_| store.address.clone(), |(host, _)| host);
-            (
-                store_id,
-                [&host, store.failure_domain.as_ref().unwrap_or(&host)].map(|name| assign_number(name)),
-            )
+            (store_id, [store.get_host(), store.get_failure_domain()].map(|name| assign_number(&name)))
         });
         Self(locations.collect())
     }
@@ -46,10 +53,57 @@ impl FailureDomains {
         overlap
     }
 
-    /// Returns the least overlap with `members` of any other store in `candidates`.
-    pub fn find_least_overlap(&self, candidates: &[StoreId], members: &[StoreId]) -> Option<Overlap> {
-        let candidates = candidates.iter().filter(|store_id| !members.contains(store_id));
-        candidates.map(|&store_id| self.compute_overlap(store_id, members)).min()
+    /// Returns a subset of `stores` with the same least overlap with any incomplete group. It keeps as many stores of a
+    /// location, locations of a host and locations of a domain as a group has replicas, so that no member is in one of them.
+    pub fn select_representatives(&self, stores: &[StoreId]) -> Vec<StoreId> {
+        let mut store_counts = HashMap::<[usize; 2], usize>::default();
+        let mut location_counts = HashMap::<(usize, usize), usize>::default();
+        let is_representative = |store_id: &StoreId| {
+            let location = self.0[store_id];
+            let keys = [(0, location[0]), (1, location[1])];
+            if !store_counts.contains_key(&location) {
+                if keys.iter().any(|key| location_counts.get(key) == Some(&REPLICA_COUNT)) {
+                    return false;
+                }
+                keys.into_iter().for_each(|key| *location_counts.entry(key).or_default() += 1);
+            }
+            let store_count = store_counts.entry(location).or_default();
+            *store_count += 1;
+            *store_count <= REPLICA_COUNT
+        };
+        stores.iter().copied().filter(is_representative).collect()
+    }
+
+    /// Returns the first of `candidates`, other than `members`, with the least overlap with `members`.
+    pub fn find_least_overlap(
+        &self,
+        candidates: impl IntoIterator<Item = StoreId>,
+        members: &[StoreId],
+    ) -> Option<(StoreId, Overlap)> {
+        let mut least = None;
+        for store_id in candidates.into_iter().filter(|store_id| !members.contains(store_id)) {
+            let overlap = self.compute_overlap(store_id, members);
+            if overlap == Overlap::default() {
+                return Some((store_id, overlap));
+            } else if least.is_none_or(|(_, least_overlap)| overlap < least_overlap) {
+                least = Some((store_id, overlap));
+            }
+        }
+        least
+    }
+
+    /// Returns the widest failure that leaves a majority of `members`.
+    pub fn find_tolerated_failure(&self, members: &[StoreId]) -> Option<FailureScope> {
+        let minority_count = (members.len() as u32).saturating_sub(1) / 2;
+        // Each store overlaps with itself.
+        let overlaps = members.iter().map(|&store_id| self.compute_overlap(store_id, members));
+        let scopes = overlaps.map(|overlap| match overlap {
+            _ if minority_count == 0 => None,
+            _ if overlap.same_host_count > minority_count => Some(FailureScope::Store),
+            _ if overlap.same_domain_count > minority_count => Some(FailureScope::Host),
+            _ => Some(FailureScope::FailureDomain),
+        });
+        scopes.min().flatten()
     }
 
     /// Whether one of `candidates` would overlap less with the other `members` than `member` does.
@@ -57,7 +111,9 @@ impl FailureDomains {
         let others = exclude_store(members, Some(member));
         let overlap = self.compute_overlap(member, &others);
         overlap > Overlap::default()
-            && self.find_least_overlap(candidates, &others).is_some_and(|least| least < overlap)
+            && self
+                .find_least_overlap(candidates.iter().copied(), &others)
+                .is_some_and(|(_, least)| least < overlap)
     }
 }
 

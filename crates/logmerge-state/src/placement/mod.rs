@@ -5,18 +5,27 @@ mod planner;
 pub mod version_1;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 
 use logmerge_format::StoreId;
-use logmerge_rpc::messages::{ClusterMap, PlacementGroup, REPLICA_COUNT, StoreMembership};
+use logmerge_rpc::messages::{ClusterMap, FailureScope, PlacementGroup, REPLICA_COUNT, StoreMembership};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::failure_domains::FailureDomains;
 pub use self::planner::{PlacementPlanner, ReconciledEpochs};
 
-const GROUP_COUNT: usize = 256;
+/// Also the number of groups in format versions 1 to 3.
+pub const MIN_GROUP_COUNT: usize = 256;
+/// Decides the outcome of `SplitGroups`, and so must not change.
+const MAX_GROUP_COUNT: usize = 1 << 16;
+/// A store then holds at least 48 replicas, so one more or less changes its share by about 2%.
+const MIN_GROUPS_PER_STORE: usize = 16;
 /// Segments hash to groups, so a store that holds only some groups can receive more than its expected share.
-const IMBALANCE_MARGIN_PERCENT: u128 = 10;
+const IMBALANCE_MARGIN_PERCENT: RangeInclusive<u64> = 2..=10;
+/// A store for `n` segments of 64 MiB deviates from its share by `1 / sqrt(n)`. A margin is at least 3 such deviations.
+const MARGIN_DEVIATION_COUNT: u64 = 3;
+const SEGMENT_BYTES: u64 = 64 << 20;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct StoreSpec {
@@ -43,6 +52,9 @@ pub enum PlacementChange {
     FinishMove {
         group_index: usize,
     },
+    /// Doubles the number of groups. Of `n` groups, group `i` passes half of its segments to a copy at `i + n`, so no block
+    /// moves. Every epoch rises, since the stores report their progress by group index.
+    SplitGroups,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -76,11 +88,15 @@ fn compute_rank(store_id: StoreId, group_index: usize) -> u64 {
     xxh3_64_with_seed(&store_id.0.to_le_bytes(), group_index as u64)
 }
 
-/// Returns the bytes of one replica of the whole file system at which a store is full.
-fn compute_capacity_limit(capacity_bytes: u64, group_count: u64, margin_percent: u128) -> u64 {
-    let balanced_limit = (u128::from(capacity_bytes) * GROUP_COUNT as u128).checked_div(group_count.into());
-    let limit = balanced_limit.map_or(u128::MAX, |limit| limit * (100 - margin_percent) / 100);
-    u64::try_from(limit).unwrap_or(u64::MAX).max(capacity_bytes)
+pub fn compute_group_count(store_count: usize) -> usize {
+    (store_count * MIN_GROUPS_PER_STORE).next_power_of_two().clamp(MIN_GROUP_COUNT, MAX_GROUP_COUNT)
+}
+
+/// It is 10% for a store of up to 64 GiB, 3% for 1 TiB, and 2% from 1.4 TiB on.
+fn compute_margin_percent(capacity_bytes: u64) -> u64 {
+    let margin_percent =
+        (100 * MARGIN_DEVIATION_COUNT).div_ceil((capacity_bytes / SEGMENT_BYTES).isqrt().max(1));
+    margin_percent.clamp(*IMBALANCE_MARGIN_PERCENT.start(), *IMBALANCE_MARGIN_PERCENT.end())
 }
 
 /// Returns the stores of each group. Each store gets a share in proportion to its capacity, as far as the failure domains allow.
@@ -88,29 +104,34 @@ fn compute_capacity_limit(capacity_bytes: u64, group_count: u64, margin_percent:
 /// Logs up to format version 3 are replayed with this function, so a different assignment needs a new one.
 pub fn assign_groups(
     stores: &[StoreSpec],
+    group_count: usize,
     create_domains: fn(&Placement) -> FailureDomains,
 ) -> Vec<Vec<StoreId>> {
     let mut placement = Placement::default();
     stores.iter().for_each(|store| placement.set_store(store.clone()));
     let domains = create_domains(&placement);
-    let mut group_counts = Vec::from_iter(placement.count_groups());
+    let mut group_counts = placement.count_groups();
+    let compute_next_load =
+        |store_id, count| compute_load(placement.stores[&store_id].capacity_bytes, count + 1);
+    let mut loads = Vec::from_iter(group_counts.keys().map(|&id| (compute_next_load(id, 0), 0, id)));
     let assign_group = |group_index| {
-        group_counts.sort_by_cached_key(|&(store_id, group_count)| {
-            let capacity_bytes = placement.stores[&store_id].capacity_bytes;
-            (compute_load(capacity_bytes, group_count + 1), compute_rank(store_id, group_index))
-        });
+        loads.iter_mut().for_each(|(_, rank, store_id)| *rank = compute_rank(*store_id, group_index));
+        loads.sort_unstable();
         let mut stores = Vec::new();
         while stores.len() < REPLICA_COUNT
-            && let Some((store_id, group_count)) = (group_counts.iter_mut())
-                .filter(|(store_id, _)| !stores.contains(store_id))
-                .min_by_key(|(store_id, _)| domains.compute_overlap(*store_id, &stores))
+            && let Some((store_id, _)) =
+                domains.find_least_overlap(loads.iter().map(|entry| entry.2), &stores)
         {
-            *group_count += 1;
-            stores.push(*store_id);
+            stores.push(store_id);
+        }
+        for (load, _, store_id) in loads.iter_mut().filter(|entry| stores.contains(&entry.2)) {
+            let count = group_counts.entry(*store_id).or_default();
+            *count += 1;
+            *load = compute_next_load(*store_id, *count);
         }
         stores
     };
-    (0..GROUP_COUNT).map(assign_group).collect()
+    (0..group_count).map(assign_group).collect()
 }
 
 impl Placement {
@@ -216,6 +237,11 @@ impl Placement {
             PlacementChange::FinishMove { group_index } => {
                 self.map.groups.get_mut(group_index)?.leaving_stores.clear()
             }
+            PlacementChange::SplitGroups if self.map.groups.len() * 2 > MAX_GROUP_COUNT => return None,
+            PlacementChange::SplitGroups => {
+                self.map.groups.iter_mut().for_each(|group| group.epoch = self.map.epoch);
+                self.map.groups.extend_from_within(..);
+            }
         }
         Some(())
     }
@@ -257,21 +283,45 @@ impl Placement {
         counts
     }
 
-    pub fn compute_capacity_bytes(&self, margin_percent: u128) -> u64 {
-        let limits = self.count_groups().into_iter().map(|(store_id, group_count)| {
-            compute_capacity_limit(self.stores[&store_id].capacity_bytes, group_count, margin_percent)
-        });
-        limits.min().unwrap_or(0)
+    /// Returns the bytes of one replica of the whole file system at which a store with `group_count` groups is full.
+    fn compute_capacity_limit(
+        &self,
+        store_id: StoreId,
+        group_count: u64,
+        compute_margin: fn(u64) -> u64,
+    ) -> u64 {
+        let capacity_bytes = self.stores[&store_id].capacity_bytes;
+        let usable_percent = u128::from(100 - compute_margin(capacity_bytes));
+        let balanced_limit =
+            (u128::from(capacity_bytes) * self.map.groups.len() as u128).checked_div(group_count.into());
+        let limit = balanced_limit.map_or(u128::MAX, |limit| limit * usable_percent / 100);
+        u64::try_from(limit).unwrap_or(u64::MAX).max(capacity_bytes)
+    }
+
+    /// `compute_margin` maps a store's capacity to the percentage of it that is left for imbalance.
+    pub fn compute_capacity_bytes(&self, compute_margin: fn(u64) -> u64) -> u64 {
+        let counts = self.count_groups().into_iter();
+        counts
+            .map(|(store_id, count)| self.compute_capacity_limit(store_id, count, compute_margin))
+            .min()
+            .unwrap_or(0)
+    }
+
+    /// Returns the widest failure that leaves a majority of every group.
+    pub fn find_tolerated_failure(&self) -> Option<FailureScope> {
+        let domains = FailureDomains::new(self);
+        self.map.groups.iter().map(|group| domains.find_tolerated_failure(&group.stores)).min().flatten()
     }
 
     fn update_derived_fields(&mut self) {
         let members = self.stores.iter().filter(|(_, store)| store.membership != StoreMembership::Removed);
         self.map.store_addresses =
             members.map(|(&store_id, store)| (store_id, store.address.clone())).collect();
-        self.capacity_bytes = self.compute_capacity_bytes(IMBALANCE_MARGIN_PERCENT);
-        let (domains, active_stores) = (FailureDomains::new(self), self.list_active_stores());
+        self.capacity_bytes = self.compute_capacity_bytes(compute_margin_percent);
+        let domains = FailureDomains::new(self);
+        let candidates = domains.select_representatives(&self.list_active_stores());
         let is_colocated = |group: &&PlacementGroup| {
-            group.stores.iter().any(|&store_id| domains.is_misplaced(store_id, &group.stores, &active_stores))
+            group.stores.iter().any(|&store_id| domains.is_misplaced(store_id, &group.stores, &candidates))
         };
         self.colocated_group_count = self.map.groups.iter().filter(is_colocated).count() as u64;
     }

@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_rpc::messages::PlacementProgress;
 
@@ -73,7 +73,7 @@ fn drain_store(state: &mut ClusterState, store_index: u32, required_bytes: u64) 
 }
 
 fn run_planner(state: &mut ClusterState, down_indexes: &[u32]) -> usize {
-    run_planner_with_sizes(state, down_indexes, &[0; 256])
+    run_planner_with_sizes(state, down_indexes, &vec![0; state.cluster_map().groups.len()])
 }
 
 /// Applies plans until there is none, while the stores that are up reconcile at once. Returns the number of moves.
@@ -271,5 +271,114 @@ fn large_groups_leave_an_overfull_store_and_do_not_return() {
                 <= capacities[0] * 6 / 10
         );
         assert_eq!(count_groups(&state), expected_counts);
+    }
+}
+
+const LARGE_CAPACITY_BYTES: u64 = 14 << 40;
+
+/// Each host has 12 stores.
+fn build_large_cluster(store_count: u32, rack_count: u32) -> Vec<StoreSpec> {
+    let build = |index| StoreSpec {
+        address: format!("host-{}:{}", index / 12, index % 12 + 1),
+        failure_domain: Some(format!("rack-{}", index / 12 % rack_count)),
+        ..build_store(index, LARGE_CAPACITY_BYTES)
+    };
+    (0..store_count).map(build).collect()
+}
+
+fn assert_capacity_near_raw_third(state: &ClusterState) {
+    let store_count = state.cluster_map().store_addresses.len() as u64;
+    let share = state.get_capacity_bytes() as f64 / (store_count * LARGE_CAPACITY_BYTES / 3) as f64;
+    println!("store_count={store_count}, share={share:.3}");
+    assert!((0.95..1.0).contains(&share), "store_count={store_count}, share={share}");
+}
+
+#[test]
+fn new_large_cluster_offers_a_third_of_its_space_and_many_stores_share_a_repair() {
+    for (store_count, rack_count) in [(48, 4), (252, 3), (576, 8), (1024, 16)] {
+        let mut state = ClusterState::default();
+        state.apply_next_command(Command::plan_initial_map(build_large_cluster(store_count, rack_count)));
+        run_planner(&mut state, &[]);
+        assert_capacity_near_raw_third(&state);
+        assert_eq!(state.find_tolerated_failure(), Some(FailureScope::FailureDomain));
+
+        let old_groups = state.cluster_map().groups.clone();
+        drain_store(&mut state, 0, 0).unwrap();
+        run_planner(&mut state, &[0]);
+        let groups = old_groups.iter().zip(&state.cluster_map().groups);
+        let repaired_groups = groups.filter(|(old_group, _)| old_group.stores.contains(&StoreId(0)));
+        let mut replica_counts = BTreeMap::<StoreId, usize>::new();
+        for &store_id in repaired_groups.flat_map(|(_, group)| &group.stores) {
+            *replica_counts.entry(store_id).or_default() += 1;
+        }
+        println!("participant_count={}", replica_counts.len());
+        assert!(replica_counts.len() >= (store_count as usize / 4 * 3).min(90), "{replica_counts:?}");
+    }
+}
+
+#[test]
+fn large_map_of_format_version_3_is_split_and_rebalanced() {
+    let mut state = ClusterState::default();
+    state.apply_next_command(Command::InitializeMapVersion3 { stores: build_large_cluster(576, 8) });
+    let old_map = state.cluster_map().clone();
+    assert!(state.get_capacity_bytes() < 576 * LARGE_CAPACITY_BYTES / 3 * 2 / 3);
+
+    let changes = state.create_placement_planner(0).plan_changes(&Default::default(), &[0; 256]);
+    change_placement(&mut state, changes);
+    for segment_id in (0..100_000).map(SegmentId) {
+        let [old_group, group] = [&old_map, state.cluster_map()].map(|map| map.get_group(segment_id));
+        assert!(group.stores == old_group.stores && group.epoch > old_map.epoch);
+    }
+    let move_count = run_planner(&mut state, &[]);
+    println!("move_count={move_count}");
+    assert!(move_count < 3 * state.cluster_map().groups.len() / 5, "move_count={move_count}");
+    assert_capacity_near_raw_third(&state);
+    assert_eq!(state.find_tolerated_failure(), Some(FailureScope::FailureDomain));
+}
+
+#[test]
+fn segments_fill_no_large_store_before_the_capacity_is_used() {
+    let mut state = ClusterState::default();
+    state.apply_next_command(Command::plan_initial_map(build_large_cluster(144, 3)));
+    // Merge attempts use one segment of each batch, and clients all.
+    for id_interval in [1, BATCH_SEGMENTS] {
+        let mut segment_counts = [0; 144];
+        for index in 0..state.get_capacity_bytes() >> 26 {
+            let group = state.cluster_map().get_group(SegmentId(index * id_interval));
+            group.stores.iter().for_each(|store_id| segment_counts[store_id.0 as usize] += 1);
+        }
+        assert!(
+            segment_counts.iter().all(|count| *count <= LARGE_CAPACITY_BYTES >> 26),
+            "{segment_counts:?}"
+        );
+    }
+}
+
+#[test]
+fn group_count_is_limited() {
+    let mut state = ClusterState::with_stores(&[1000; 3]);
+    change_placement(&mut state, vec![PlacementChange::SplitGroups; 8]);
+    let (map_epoch, changes) = (state.cluster_map().epoch, vec![PlacementChange::SplitGroups]);
+    assert!(matches!(
+        state.apply_next_command(Command::ChangePlacement { map_epoch, changes }),
+        Output::Invalid(_)
+    ));
+}
+
+#[test]
+fn tolerated_failure_is_the_widest_that_leaves_every_majority() {
+    use FailureScope::*;
+    for (hosts, racks, expected) in [
+        ("ab", "12", None),
+        ("aaaa", "1234", Some(Store)),
+        ("aabb", "1122", Some(Store)),
+        ("abcd", "1122", Some(Host)),
+        ("abcd", "1123", Some(FailureDomain)),
+    ] {
+        let set_rack = |(store, rack): (_, char)| StoreSpec { failure_domain: Some(rack.into()), ..store };
+        let stores = build_stores_on_hosts(hosts).into_iter().zip(racks.chars()).map(set_rack);
+        let mut state = ClusterState::default();
+        state.apply_next_command(Command::plan_initial_map(stores.collect()));
+        assert_eq!(state.find_tolerated_failure(), expected, "hosts={hosts}, racks={racks}");
     }
 }

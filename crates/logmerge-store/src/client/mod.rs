@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_format::{BlockError, BlockId, SegmentId, StoreId};
-use logmerge_rpc::messages::{ClusterMap, PlacementGroup, ServerRequest, ServerResponse};
+use logmerge_rpc::messages::{
+    ClusterMap, MAX_SEGMENTS_PER_WRITABLE_SEGMENT, PlacementGroup, ServerRequest, ServerResponse,
+};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Counter, HashMap};
 use parking_lot::{Mutex, RwLock};
@@ -25,8 +27,6 @@ pub(crate) use self::connection::StoreConnection;
 pub use self::segment_writer::{SegmentAllocator, SegmentWriter};
 use crate::protocol::{MAX_LISTED_SEGMENTS, StoreRequest, StoreResponse};
 
-/// If a writer would have to try more segments than this on average, it waits for the stores instead.
-const MAX_SEGMENTS_PER_WRITABLE_SEGMENT: usize = 4;
 /// The share of writable groups is estimated from this many.
 const SAMPLED_GROUP_COUNT: usize = 256;
 
@@ -43,8 +43,9 @@ impl Placement {
     }
 
     fn has_responsive_majority(&self, group: &PlacementGroup) -> bool {
-        let connections = group.stores.iter().filter_map(|store_id| self.connections.get(store_id));
-        connections.filter(|connection| !connection.is_unresponsive()).count() > group.stores.len() / 2
+        group.has_majority(|id| {
+            self.connections.get(&id).is_some_and(|connection| !connection.is_unresponsive())
+        })
     }
 
     /// Whether the group of `segment_id` has no responsive majority, while enough other groups have one.

@@ -11,7 +11,7 @@ use crate::mount_control::{describe_refusal, read_mount_status};
 use crate::options::GlobalOptions;
 use crate::process::{print_json, print_line};
 use crate::progress::wait_with_progress;
-use crate::status_text::{format_nodes, format_rollback, format_summary};
+use crate::status_text::{format_rollback, format_servers, format_stores, format_summary};
 
 const EXAMPLES: &str =
     "Exits 0 if a leader answered, whether or not the cluster is healthy. Bytes count one replica.
@@ -32,6 +32,9 @@ pub struct Arguments {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// List every store, instead of a summary of the healthy ones if there are more than eight
+    #[arg(long, conflicts_with = "path")]
+    all_stores: bool,
     /// First wait until the cluster is healthy and no replica is moving, so that it is safe to stop a node
     #[arg(long)]
     wait: bool,
@@ -48,7 +51,7 @@ struct StatusReport {
 }
 
 pub async fn run(
-    Arguments { path, json, wait, timeout }: Arguments,
+    Arguments { path, json, all_stores, wait, timeout }: Arguments,
     options: &GlobalOptions,
 ) -> anyhow::Result<()> {
     if let Some(path) = path {
@@ -72,7 +75,8 @@ pub async fn run(
     }
     let mut lines = format_summary(&status, settings);
     lines.extend(format_rollback(&status));
-    lines.extend(format_nodes(&status).chain(problems.iter().map(|problem| format!("\n{problem}"))));
+    lines.extend(format_servers(&status).chain(format_stores(&status, all_stores)));
+    lines.extend(problems.iter().map(|problem| format!("\n{problem}")));
     print_line(lines.join("\n"))
 }
 

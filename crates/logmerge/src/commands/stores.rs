@@ -12,8 +12,9 @@ use crate::progress::wait_with_progress;
 const EXAMPLES: &str =
     "To add a store, append it to the configuration file and start it. `logmerge status` lists the stores.
 
-Example:
-  logmerge stores drain 2 && logmerge stores remove 2";
+Examples:
+  logmerge stores drain 2 && logmerge stores remove 2
+  logmerge stores ok-to-stop 4 5 && systemctl stop logmerge-store@4 logmerge-store@5";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -30,6 +31,12 @@ enum Action {
     Remove(Target),
     /// Cancel a drain, or add a removed store again
     Activate(Target),
+    /// Exit 0 if every placement group of these stores has a majority of other stores that have caught up. Changes nothing
+    OkToStop {
+        /// The stores' indexes
+        #[arg(required = true, value_name = "INDEX")]
+        indexes: Vec<u32>,
+    },
 }
 
 #[derive(clap::Args)]
@@ -54,6 +61,10 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         Action::Activate(Target { index }) => {
             admin.set_store_membership(StoreId(index), StoreMembership::Active).await?;
             print_line(format!("store {index} is active"))
+        }
+        Action::OkToStop { indexes } => {
+            admin.check_stores_can_stop(&indexes.into_iter().map(StoreId).collect()).await?;
+            print_line("safe to stop")
         }
     }
 }

@@ -239,11 +239,23 @@ impl Harness {
             .await;
     }
 
-    async fn run_episode(&mut self, mut faults: Vec<Fault>) -> anyhow::Result<()> {
-        for fault in &faults {
+    async fn run_episode(
+        &mut self,
+        mut faults: Vec<Fault>,
+        monitor: &mut ProgressMonitor,
+    ) -> anyhow::Result<()> {
+        for fault in &mut faults {
             self.sleep_randomly(0.5).await;
+            if fault.kind == FaultKind::KillWitnesses {
+                fault.nodes = self.choose_two_witnesses().await?;
+            }
             print_step(format_args!("start {fault}"))?;
             self.start_fault(fault).await?;
+            if fault.kind.must_be_tolerated() {
+                let progress = monitor.wait_for_commits(self.options.mount_count as usize);
+                let result = timeout(self.options.timeout, progress).await;
+                result.with_context(|| format!("a mount made no progress (fault={fault})"))??;
+            }
         }
         self.sleep_randomly(2.0).await;
         faults.shuffle(&mut self.random);
@@ -284,7 +296,7 @@ impl Harness {
             }
             let faults = schedule.draw_episode(leader_index, remaining_count);
             remaining_count -= faults.len();
-            self.run_episode(faults).await?;
+            self.run_episode(faults, &mut monitor).await?;
             leader_index = self.wait_until_healthy().await?;
         }
         let process_id =
@@ -295,11 +307,16 @@ impl Harness {
 }
 
 pub async fn run_harness(mut options: HarnessOptions) -> anyhow::Result<()> {
-    let is_possible = |kind: &FaultKind| *kind != FaultKind::DrainStore || options.store_count > 3;
+    let is_possible = |kind: &FaultKind| match kind {
+        FaultKind::DrainStore | FaultKind::KillWitnesses => options.store_count > 3,
+        FaultKind::RestartWithoutServer => options.server_count > 3,
+        _ => true,
+    };
     ensure!(
         options.fault_kinds.iter().all(is_possible),
-        "drain-store needs four stores (stores={})",
-        options.store_count
+        "drain-store and kill-witnesses need four stores, and restart-without-server four servers (stores={}, servers={})",
+        options.store_count,
+        options.server_count
     );
     if options.fault_kinds.is_empty() {
         options.fault_kinds = FaultKind::value_variants().iter().copied().filter(is_possible).collect();

@@ -53,6 +53,14 @@ impl Harness {
         .await
     }
 
+    pub(super) async fn choose_two_witnesses(&mut self) -> anyhow::Result<Vec<NodeId>> {
+        let witnesses = Vec::from_iter(self.admin.get_status().await?.witnesses);
+        Ok(witnesses
+            .sample(&mut self.random, 2)
+            .map(|id| NodeId { role: NodeRole::Store, index: id.0 })
+            .collect())
+    }
+
     async fn restart_outdated_majority(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
         let outdated_count = (nodes.len() - 1) / 2;
         self.nodes.kill_nodes(&nodes[..outdated_count])?;
@@ -114,6 +122,14 @@ impl Harness {
                 Ok(disks::empty_directory(&directory)?)
             }
             OutdatedMajority => self.restart_outdated_majority(&fault.nodes).await,
+            RestartWithoutServer => {
+                let servers = self.nodes.list_role(NodeRole::Server);
+                self.nodes.kill_nodes(&servers)?;
+                servers
+                    .into_iter()
+                    .filter(|other| *other != node)
+                    .try_for_each(|other| self.nodes.start_node(other))
+            }
             _ => self.nodes.kill_nodes(&fault.nodes),
         }
     }

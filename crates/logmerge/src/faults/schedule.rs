@@ -50,11 +50,20 @@ pub enum FaultKind {
     EvictClient,
     /// A mount is paused past its lease, and again while it replays its uncommitted operations
     InterruptedReplay,
+    /// Two witnesses die, and every mount must commit meanwhile. Needs four stores
+    KillWitnesses,
+    /// All servers die, and every mount must commit while one stays down. Needs four servers
+    RestartWithoutServer,
 }
 
 impl FaultKind {
     fn destroys_data(self) -> bool {
         matches!(self, Self::Corruption | Self::OldDisk | Self::EmptyDisk | Self::OutdatedMajority)
+    }
+
+    /// Such a fault is alone in its episode, and ends only after every mount has made progress.
+    pub fn must_be_tolerated(self) -> bool {
+        matches!(self, Self::KillWitnesses | Self::RestartWithoutServer)
     }
 
     pub fn needs_leader(self) -> bool {
@@ -78,6 +87,8 @@ impl Fault {
     /// A cluster tolerates the loss of one server's and one store's data, and may refuse a second drain.
     fn conflicts_with(&self, other: &Self) -> bool {
         [self.kind, other.kind] == [FaultKind::DrainStore; 2]
+            || self.kind.must_be_tolerated()
+            || other.kind.must_be_tolerated()
             || self.kind.destroys_data()
                 && other.kind.destroys_data()
                 && self.nodes[0].role == other.nodes[0].role
@@ -127,6 +138,7 @@ impl Schedule {
             *self.kinds.choose_weighted(&mut self.random, FaultKind::get_weight).expect("kinds is not empty");
         let roles: &[_] = match kind {
             FaultKind::DrainStore => &[NodeRole::Store],
+            FaultKind::RestartWithoutServer => &[NodeRole::Server],
             FaultKind::InterruptedReplay => &[NodeRole::Mount],
             FaultKind::FullDisk | FaultKind::LostReplies => &SERVICE_ROLES,
             _ if kind.destroys_data() => &SERVICE_ROLES,
@@ -147,7 +159,9 @@ impl Schedule {
                 nodes.shuffle(&mut self.random);
                 (nodes, Vec::new())
             }
-            FaultKind::MergePause | FaultKind::EvictClient => (Vec::new(), Vec::new()),
+            FaultKind::MergePause | FaultKind::EvictClient | FaultKind::KillWitnesses => {
+                (Vec::new(), Vec::new())
+            }
             FaultKind::Partition | FaultKind::OneWayPartition | FaultKind::LostReplies => {
                 (Vec::new(), self.draw_packet_drops(kind, node))
             }

@@ -43,6 +43,13 @@ fn promises_hold_under_disk_faults() {
 }
 
 #[test]
+fn mounts_commit_without_two_witnesses_or_one_of_five_restarted_servers() {
+    run_harness(
+        "--seed 7 --fault-count 3 --servers 5 --stores 6 --set store_failure_timeout=10min --kinds kill-witnesses,restart-without-server",
+    );
+}
+
+#[test]
 fn kernel_caches_are_coherent_with_the_default_lease() {
     run_harness("--seed 4 --fault-count 1 --kinds clock-jump --set lease=10s");
 }

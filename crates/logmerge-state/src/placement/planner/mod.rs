@@ -11,6 +11,7 @@
 //!    group only while that store may hold the last copy.
 //! 5. A new replica shares a host, and then a failure domain, with as few others as the active stores allow. If those stores
 //!    are down or full, the move waits.
+//! 6. The groups split as stores are added, so that each store has many. They are never joined.
 
 mod rebalance;
 
@@ -21,8 +22,8 @@ use logmerge_rpc::messages::{GroupProgress, PlacementGroup, PlacementProgress, S
 
 use super::failure_domains::{FailureDomains, exclude_store};
 use super::{
-    IMBALANCE_MARGIN_PERCENT, Placement, PlacementChange, REPLICA_COUNT, compute_capacity_limit,
-    compute_load, compute_rank,
+    Placement, PlacementChange, REPLICA_COUNT, compute_group_count, compute_load, compute_margin_percent,
+    compute_rank,
 };
 
 /// The reconciled epochs of each store that is up.
@@ -32,6 +33,8 @@ pub struct PlacementPlanner<'a> {
     placement: &'a Placement,
     domains: FailureDomains,
     active_stores: Vec<StoreId>,
+    /// Those of `active_stores` that suffice to find the least overlap.
+    representatives: Vec<StoreId>,
     unwritable_stores: Vec<StoreId>,
     /// No replacement lowers the cluster's capacity below this.
     required_capacity_bytes: u64,
@@ -47,10 +50,12 @@ impl<'a> PlacementPlanner<'a> {
         for &store_id in placement.map.groups.iter().flat_map(|group| &group.leaving_stores) {
             *leaving_counts.entry(store_id).or_default() += 1;
         }
+        let (domains, active_stores) = (FailureDomains::new(placement), placement.list_active_stores());
         Self {
             placement,
-            domains: FailureDomains::new(placement),
-            active_stores: placement.list_active_stores(),
+            representatives: domains.select_representatives(&active_stores),
+            domains,
+            active_stores,
             unwritable_stores: Vec::new(),
             leaving_counts,
             // A move that lowers no capacity is possible on a full file system too.
@@ -84,6 +89,7 @@ impl<'a> PlacementPlanner<'a> {
 
     fn check_drain(mut self, store_id: StoreId) -> Result<(), String> {
         self.active_stores.retain(|&active_id| active_id != store_id);
+        self.representatives = self.domains.select_representatives(&self.active_stores);
         let targets = self.active_stores.clone();
         if targets.len() < REPLICA_COUNT {
             return Err(format!(
@@ -94,7 +100,7 @@ impl<'a> PlacementPlanner<'a> {
         }
         for (group_index, group) in self.placement.map.groups.iter().enumerate() {
             let mut members = group.stores.clone();
-            members.retain(|member| targets.contains(member));
+            members.retain(|&member| member != store_id && self.is_active(member));
             while members.len() < REPLICA_COUNT {
                 members.push(self.reserve_target(group_index, &members, &targets).ok_or_else(|| {
                     format!(
@@ -113,6 +119,10 @@ impl<'a> PlacementPlanner<'a> {
         let mut targets = self.active_stores.clone();
         targets.retain(|store_id| epochs.contains_key(store_id));
         let groups = &self.placement.map.groups;
+        let factor = compute_group_count(self.active_stores.len()).checked_div(groups.len());
+        if let Some(split_count @ 1..) = factor.and_then(usize::checked_ilog2) {
+            return vec![PlacementChange::SplitGroups; split_count as usize];
+        }
         let mut writable_targets = targets.clone();
         writable_targets.retain(|store_id| !self.unwritable_stores.contains(store_id));
         let changes: Vec<_> = (0..groups.len())
@@ -130,7 +140,7 @@ impl<'a> PlacementPlanner<'a> {
     fn find_misplaced_store(&self, group: &PlacementGroup) -> Option<StoreId> {
         (group.stores.iter().copied())
             .filter(|_| group.stores.len() == REPLICA_COUNT && group.leaving_stores.is_empty())
-            .filter(|&store_id| self.domains.is_misplaced(store_id, &group.stores, &self.active_stores))
+            .filter(|&store_id| self.domains.is_misplaced(store_id, &group.stores, &self.representatives))
             .max_by_key(|store_id| self.get_load(*store_id, -self.leaving_counts.get(store_id).unwrap_or(&0)))
     }
 
@@ -186,7 +196,8 @@ impl<'a> PlacementPlanner<'a> {
         members: &[StoreId],
         targets: &[StoreId],
     ) -> Option<StoreId> {
-        let least_overlap = self.domains.find_least_overlap(&self.active_stores, members)?;
+        let (_, least_overlap) =
+            self.domains.find_least_overlap(self.representatives.iter().copied(), members)?;
         let candidates = targets.iter().copied().filter(|store_id| {
             !members.contains(store_id) && self.domains.compute_overlap(*store_id, members) == least_overlap
         });
@@ -207,9 +218,11 @@ impl<'a> PlacementPlanner<'a> {
     }
 
     fn has_room(&self, store_id: StoreId) -> bool {
-        let capacity_bytes = self.placement.stores[&store_id].capacity_bytes;
-        compute_capacity_limit(capacity_bytes, self.group_counts[&store_id] + 1, IMBALANCE_MARGIN_PERCENT)
-            >= self.required_capacity_bytes
+        self.placement.compute_capacity_limit(
+            store_id,
+            self.group_counts[&store_id] + 1,
+            compute_margin_percent,
+        ) >= self.required_capacity_bytes
     }
 
     /// Returns the load that the store would have with `added_group_count` more groups.

@@ -4,11 +4,10 @@
 //! may be uneven, so a store is **overfull** if it is much fuller than that predicts. Large groups leave an overfull store,
 //! and no move for the sake of group counts makes one. So the two kinds of moves do not undo each other.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::StoreId;
 
-use super::super::IMBALANCE_MARGIN_PERCENT;
 use super::{PlacementChange, PlacementPlanner, ReconciledEpochs, exclude_store};
 
 /// A store with less than this fraction of its capacity in use is not overfull.
@@ -32,6 +31,8 @@ struct Balancer<'a> {
     /// The groups of each of those stores that are not moving.
     movable_groups: BTreeMap<StoreId, Vec<usize>>,
     overfull_fraction: f64,
+    /// The stores for which no move by count was found. Searching again after each other move would take quadratic time.
+    unfillable_stores: BTreeSet<StoreId>,
 }
 
 impl PlacementPlanner<'_> {
@@ -77,10 +78,18 @@ impl<'a> Balancer<'a> {
                 }
             }
         }
-        let used_fraction = group_sizes.iter().sum::<u64>() as f64 / planner.placement.capacity_bytes as f64;
-        let predicted_fraction = used_fraction * (100 - IMBALANCE_MARGIN_PERCENT) as f64 / 100.0;
+        let balanced_capacity_bytes = planner.placement.compute_capacity_bytes(|_| 0);
+        let predicted_fraction = group_sizes.iter().sum::<u64>() as f64 / balanced_capacity_bytes as f64;
         let overfull_fraction = MIN_OVERFULL_FRACTION.max(predicted_fraction + OVERFULL_MARGIN);
-        Self { planner, epochs, group_sizes, used_bytes, movable_groups, overfull_fraction }
+        Self {
+            planner,
+            epochs,
+            group_sizes,
+            used_bytes,
+            movable_groups,
+            overfull_fraction,
+            unfillable_stores: BTreeSet::new(),
+        }
     }
 
     /// Returns the used fraction of the store's capacity, with `added_bytes` more.
@@ -124,23 +133,30 @@ impl<'a> Balancer<'a> {
     }
 
     /// Finds a move from a store with many groups for its capacity to one with few, that does not reverse their order.
-    fn find_count_move(&self) -> Option<Move> {
+    fn find_count_move(&mut self) -> Option<Move> {
         let get_load = |store_id, added_group_count| self.planner.get_load(store_id, added_group_count);
-        let mut stores = Vec::from_iter(self.used_bytes.keys().copied());
-        stores.sort_by_cached_key(|&store_id| get_load(store_id, 0));
-        stores.iter().find_map(|&new_store| {
-            (stores.iter().rev())
-                .take_while(|&&old_store| get_load(new_store, 1) < get_load(old_store, 0))
-                .filter(|&&old_store| get_load(new_store, 1) <= get_load(old_store, -1))
-                .flat_map(|&old_store| {
-                    self.movable_groups[&old_store].iter().map(move |&group_index| Move {
-                        group_index,
-                        old_store,
-                        new_store,
-                    })
+        let mut stores =
+            Vec::from_iter(self.used_bytes.keys().map(|&store_id| (get_load(store_id, 0), store_id)));
+        stores.sort_unstable();
+        let mut unfillable_stores = Vec::new();
+        let find_move = |new_store| {
+            let new_load = get_load(new_store, 1);
+            let next_move = (stores.iter().rev())
+                .take_while(|&&(old_load, _)| new_load < old_load)
+                .filter(|&&(_, old_store)| new_load <= get_load(old_store, -1))
+                .flat_map(|&(_, old_store)| {
+                    let group_indexes = self.movable_groups[&old_store].iter();
+                    group_indexes.map(move |&group_index| Move { group_index, old_store, new_store })
                 })
-                .find(|&candidate| self.is_allowed(candidate))
-        })
+                .find(|&candidate| self.is_allowed(candidate));
+            unfillable_stores.extend(next_move.is_none().then_some(new_store));
+            next_move
+        };
+        let new_stores = stores.iter().map(|&(_, store_id)| store_id);
+        let next_move =
+            new_stores.filter(|store_id| !self.unfillable_stores.contains(store_id)).find_map(find_move);
+        self.unfillable_stores.extend(unfillable_stores);
+        next_move
     }
 
     fn record_move(&mut self, Move { group_index, old_store, new_store }: Move) -> PlacementChange {
@@ -154,7 +170,11 @@ impl<'a> Balancer<'a> {
                 .entry(store_id)
                 .and_modify(|count| *count = count.saturating_add_signed(sign));
         }
-        self.movable_groups.values_mut().for_each(|indexes| indexes.retain(|&index| index != group_index));
+        for &store_id in &self.planner.placement.map.groups[group_index].stores {
+            self.movable_groups
+                .entry(store_id)
+                .and_modify(|indexes| indexes.retain(|&index| index != group_index));
+        }
         PlacementChange::StartMove { group_index, old_store: Some(old_store), new_store }
     }
 }
