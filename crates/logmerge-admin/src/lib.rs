@@ -72,7 +72,7 @@ impl AdminClient {
         }
     }
 
-    /// Waits until the cuts up to `cut_number` are retired, and the stores that are up have freed their trees. Fails
+    /// Waits until the cuts up to `cut_number` are retired, and the stores that work have freed their trees. Fails
     /// if a block is lost, since that stops either the round or the stores' progress.
     pub async fn wait_for_merge(&self, cut_number: u64) -> anyhow::Result<()> {
         let mut retired_version = None;
@@ -81,9 +81,10 @@ impl AdminClient {
                 retired_version.get_or_insert(status.ledger_version);
             }
             // A new leader counts every store as down until its first report.
-            let versions = status.stores.iter().filter(|store| store.up).map(|store| {
-                if store.write_error.is_some() { store.freed_version } else { store.reconciled_version }
-            });
+            let versions =
+                status.stores.iter().filter(|store| store.up && !store.cannot_free_blocks).map(|store| {
+                    if store.write_error.is_some() { store.freed_version } else { store.reconciled_version }
+                });
             (retired_version.is_some() && versions.min() >= retired_version)
                 || status.stores.iter().any(|store| store.lost_blocks > 0)
         };

@@ -210,7 +210,7 @@ impl FileSystem {
     }
 
     /// Checks that the caller may add the entry `key`, and returns its directory.
-    fn prepare_new_entry(
+    pub(crate) fn prepare_new_entry(
         &self,
         operation: &mut Operation<'_>,
         parent: InodeNumber,

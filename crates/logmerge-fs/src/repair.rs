@@ -1,8 +1,11 @@
-//! Restores the invariants of `chunks.rs` for a file whose inode or chunks were discarded.
+//! Repairs a file whose inode, chunks or names were discarded.
 
-use logmerge_format::{InodeNumber, InodeValue};
+use logmerge_client::{LockMode, Operation};
+use logmerge_format::{InodeNumber, InodeValue, Key};
 
 use crate::chunks::CHUNK_SIZE;
+use crate::error::ensure;
+use crate::inode::{Entry, Inode};
 use crate::{ErrorKind, FileSystem, MAX_FILE_BYTES, Result};
 
 impl FileSystem {
@@ -15,6 +18,31 @@ impl FileSystem {
             }
             result => result,
         }
+    }
+
+    /// Gives `inode`, which has no name, its number as its only name in `parent`. Fails with `ESTALE` unless its link count is still
+    /// `expected_link_count`, since a descriptor can have linked it.
+    pub async fn link_nameless_inode(
+        &self,
+        inode: InodeNumber,
+        expected_link_count: u64,
+        parent: InodeNumber,
+    ) -> Result<()> {
+        let key = Entry::build_key(parent, inode.0.to_string().as_ref())?;
+        let link = |operation: &mut Operation<'_>| {
+            operation.declare_read(&Key::for_inode(inode), LockMode::Exclusive);
+            self.prepare_new_entry(operation, parent, &key)?;
+            let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
+            ensure(u64::from(inode.value.link_count) == expected_link_count, libc::ESTALE)?;
+            inode.value.link_count = 1;
+            if inode.is_directory() {
+                inode.value.parent_or_device = parent.0;
+            }
+            inode.update_ctime(operation);
+            inode.store(operation)?;
+            inode.to_entry().store(operation, &key)
+        };
+        self.run_change(&[parent, inode], link).await
     }
 
     /// Deletes from the file's size, rounded down to a multiple of `alignment_bytes`.

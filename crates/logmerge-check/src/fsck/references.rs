@@ -103,6 +103,15 @@ impl ExactCounts {
 
     pub fn report_mismatches(&self, problems: &ProblemLog) {
         let counts = self.counts.lock();
+        let links = counts.iter().filter(|((_, reference), _)| *reference != Reference::Orphan);
+        let named_inodes = BTreeSet::from_iter(
+            links.clone().filter(|(_, count)| count.actual > 0).map(|((inode, _), _)| *inode),
+        );
+        for ((inode, _), count) in links {
+            if count.expected > 0 && !named_inodes.contains(inode) {
+                problems.add_nameless_inode(*inode, count.expected);
+            }
+        }
         for ((inode, reference), count) in counts.iter().filter(|(_, count)| count.expected != count.actual) {
             let (kind, mut detail) = match reference {
                 Reference::Orphan => {

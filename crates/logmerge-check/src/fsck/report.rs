@@ -89,6 +89,9 @@ pub struct FsckReport {
     /// The regular files whose chunks contradict their inode.
     #[serde(skip)]
     pub inconsistent_files: BTreeSet<InodeNumber>,
+    /// Some of the inodes that have a link count and no entry, with that count. At least one if they are the only mismatches.
+    #[serde(skip)]
+    pub nameless_inodes: BTreeMap<InodeNumber, u64>,
     /// The data blocks and main tree nodes that are safe to free. Empty if the check may have missed a reference.
     #[serde(skip)]
     pub leaked_blocks: Vec<LeakedBlocks>,
@@ -145,6 +148,10 @@ impl ProblemLog {
 
     pub fn add_inconsistent_file(&self, inode: InodeNumber) {
         self.0.lock().inconsistent_files.insert(inode);
+    }
+
+    pub fn add_nameless_inode(&self, inode: InodeNumber, link_count: u64) {
+        self.0.lock().nameless_inodes.insert(inode, link_count);
     }
 
     pub fn record_undecoded_chunk(&self) {

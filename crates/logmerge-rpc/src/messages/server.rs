@@ -191,6 +191,8 @@ pub struct StoreReport {
     pub placement_progress: PlacementProgress,
     /// Set if a write has failed or hung within the last lease.
     pub write_error: Option<String>,
+    /// It drops no dead block, because its disk has not stored the log position that has to precede that.
+    pub cannot_free_blocks: bool,
 }
 
 /// A store's progress in each placement group, so that a block that it cannot fetch delays no other group.

@@ -196,6 +196,8 @@ pub struct StoreStatus {
     pub unreachable: bool,
     /// It has found a block corrupt or unreadable, and has not repaired it yet.
     pub has_corrupt_blocks: bool,
+    /// Its disk hangs, so it keeps dead blocks. As for a store that is down, they do not count as used space.
+    pub cannot_free_blocks: bool,
     /// Set by `logmerge status` if the node is not up but refuses its connection, as one of another release does.
     pub refusal: Option<String>,
 }

@@ -223,13 +223,12 @@ impl Leader {
         }
     }
 
-    /// Returns the usage of the fullest store that is up, scaled to the cluster's capacity.
+    /// Returns the usage of the fullest store that is up and can free blocks, scaled to the cluster's capacity.
     pub fn compute_stored_bytes(&self, state: &ClusterState) -> u64 {
-        let store_ids =
-            state.cluster_map().store_addresses.keys().filter(|store_id| self.is_store_up(**store_id));
-        let scaled_sizes = store_ids.filter_map(|store_id| {
-            let used_bytes = self.store_health.lock().get(store_id)?.report.used_bytes;
-            (u128::from(used_bytes) * u128::from(state.get_capacity_bytes()))
+        let stores = self.store_health.lock();
+        let stores = stores.iter().filter(|(_, health)| health.is_up() && !health.report.cannot_free_blocks);
+        let scaled_sizes = stores.filter_map(|(store_id, health)| {
+            (u128::from(health.report.used_bytes) * u128::from(state.get_capacity_bytes()))
                 .checked_div(state.get_store_capacity_bytes(*store_id).ok()?.into())
         });
         scaled_sizes.max().map_or(0, |size_bytes| size_bytes.min(state.get_capacity_bytes().into()) as u64)

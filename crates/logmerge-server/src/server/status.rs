@@ -231,6 +231,7 @@ impl Leader {
                 write_error: report.write_error.filter(|_| up),
                 unreachable: health.is_some_and(StoreHealth::is_unreachable),
                 has_corrupt_blocks: report.has_corrupt_blocks,
+                cannot_free_blocks: report.cannot_free_blocks && up,
                 misses_writes: health.is_some_and(StoreHealth::misses_writes),
                 ..status
             }

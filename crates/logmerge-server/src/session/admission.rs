@@ -408,6 +408,11 @@ impl Admission {
         (is_settled || waited >= timeout).then_some(Err(CreditRefusal::NoSpace))
     }
 
+    /// Returns the client whose request has waited longest, while space is short.
+    pub fn find_client_without_space(&self) -> Option<ClientId> {
+        self.pending.first().filter(|_| self.is_short_of_space).map(|request| request.client_id)
+    }
+
     /// The clients that were asked to return credit for which requests are waiting.
     pub fn iter_awaited_clients(&self) -> impl Iterator<Item = ClientId> {
         let accounts = self.accounts.iter().take_while(|_| !self.pending.is_empty());

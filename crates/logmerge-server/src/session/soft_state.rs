@@ -505,7 +505,7 @@ impl SoftState {
 
     /// Asks the connected clients in turn, except those that are late with their renewals.
     fn request_orphan_sweep(&mut self, now: Duration) {
-        let next_id = self.sweeps.get_next_sweeper_id();
+        let next_id = self.sweeps.get_next_sweeper_id(self.admission.find_client_without_space());
         let mut clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
         let is_responsive = |client: &ClientState| {
             let lease = client.lease.lock();

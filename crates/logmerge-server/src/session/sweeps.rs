@@ -71,9 +71,12 @@ impl SweepSchedule {
         now >= self.last_sweep_time + self.lease_duration / 4
     }
 
-    /// Clients take turns, from this id on.
-    pub fn get_next_sweeper_id(&self) -> ClientId {
-        ClientId(self.last_sweeper_id.0 + 1)
+    /// Clients take turns, from the returned id on. A client that waits for space gets every other turn, since any number of
+    /// idle ones may be cut off from the stores.
+    pub fn get_next_sweeper_id(&self, waiting_client_id: Option<ClientId>) -> ClientId {
+        waiting_client_id
+            .filter(|id| *id != self.last_sweeper_id)
+            .unwrap_or(ClientId(self.last_sweeper_id.0 + 1))
     }
 
     pub fn record_sweep(&mut self, sweeper_id: ClientId, now: Duration) {

@@ -1,7 +1,8 @@
 //! Compares the store with the segment ledger: drops dead blocks, lists missing ones, and reports progress.
 //!
-//! A **full pass** reads the whole ledger. It runs at start, when the map changes, when a block is found corrupt, and
-//! periodically, which drops writes that arrived after their segment was sealed. In between, the store polls changes.
+//! A **full pass** reads the whole ledger. It runs at start, when the map changes, when a block is found corrupt,
+//! periodically, and when a share of the free space has been filled. It drops writes that arrived after their blocks were dead.
+//! In between, the store polls changes.
 //!
 //! An answer may come from a deposed leader. That is safe:
 //! - A block that is dead in an old snapshot is dead for good (I7).
@@ -29,6 +30,10 @@ use crate::protocol::RequestError;
 /// The time between periodic full passes as a multiple of their duration, which bounds the load on the leader.
 const FULL_PASS_INTERVAL_FACTOR: u32 = 200;
 const MAX_FULL_PASS_INTERVAL_LEASES: u32 = 60;
+/// Late writes of dead blocks can fill at most the free space divided by this before a full pass drops them.
+const FREE_SPACE_DIVISOR: u64 = 16;
+/// The same for the capacity, if that is more. It bounds the passes of a store that is almost full.
+const CAPACITY_DIVISOR: u64 = 256;
 
 #[derive(Debug, thiserror::Error)]
 enum ReconcileError {
@@ -48,6 +53,8 @@ enum ReconcileError {
 struct FullPass {
     map: Arc<ClusterMap>,
     expiry_time: Instant,
+    /// The pass also expires when the store uses more than this.
+    max_used_bytes: u64,
 }
 
 struct Reconciler {
@@ -56,6 +63,8 @@ struct Reconciler {
     full_pass: Option<FullPass>,
     /// A block was found corrupt, and no full pass has listed it yet.
     has_unlisted_corruption: bool,
+    /// The last attempt to record a position before a drop has timed out.
+    cannot_free_blocks: bool,
     write_monitor: WriteMonitor,
     has_write_error: Gauge,
     used_bytes: Gauge,
@@ -70,6 +79,7 @@ pub(super) async fn run_reconciliation(state: Arc<NodeState>) {
         state: state.clone(),
         full_pass: None,
         has_unlisted_corruption: false,
+        cannot_free_blocks: false,
         write_monitor: WriteMonitor::default(),
         has_write_error: register(
             "store_has_write_error",
@@ -107,7 +117,11 @@ impl Reconciler {
         let absent_blocks = self.state.missing_blocks.lock().list_absent_blocks();
         self.has_unlisted_corruption |= self.state.storage.take_corruption_flag();
         let is_current = match &self.full_pass {
-            Some(pass) if !self.has_unlisted_corruption && Instant::now() < pass.expiry_time => {
+            Some(pass)
+                if !self.has_unlisted_corruption
+                    && Instant::now() < pass.expiry_time
+                    && self.state.storage.get_used_bytes() <= pass.max_used_bytes =>
+            {
                 self.apply_changes(&pass.map.clone()).await?
             }
             _ => false,
@@ -117,6 +131,7 @@ impl Reconciler {
             self.full_pass = self.run_full_pass().await?;
         }
         if self.full_pass.is_some() {
+            self.cannot_free_blocks = false;
             let mut missing_blocks = self.state.missing_blocks.lock();
             missing_blocks.confirm_lost_blocks(&absent_blocks);
             if std::mem::take(&mut self.has_unlisted_corruption) {
@@ -160,7 +175,15 @@ impl Reconciler {
         state.missing_blocks.lock().examined = Progress { map_epoch: map.epoch, version };
         let interval = (start_time.elapsed() * FULL_PASS_INTERVAL_FACTOR)
             .clamp(state.get_lease(), state.get_lease() * MAX_FULL_PASS_INTERVAL_LEASES);
-        Ok(Some(FullPass { map, expiry_time: Instant::now() + interval }))
+        let (used_bytes, capacity_bytes) =
+            (state.storage.get_used_bytes(), state.storage.get_capacity_bytes());
+        let growth_bytes = (capacity_bytes.saturating_sub(used_bytes) / FREE_SPACE_DIVISOR)
+            .max(capacity_bytes / CAPACITY_DIVISOR);
+        Ok(Some(FullPass {
+            map,
+            expiry_time: Instant::now() + interval,
+            max_used_bytes: used_bytes + growth_bytes,
+        }))
     }
 
     /// Returns false if the map is no longer `map`, or the leader no longer has the changes.
@@ -218,9 +241,10 @@ impl Reconciler {
 
     /// Records a position that covers the last answer, so that servers on disks that lack its frees are detected. Returns
     /// false if that times out, or if the generation is no longer `generation_nonce`, the store's before the request.
-    async fn record_frees(&self, generation_nonce: Option<u64>) -> bool {
+    async fn record_frees(&mut self, generation_nonce: Option<u64>) -> bool {
         // A hung disk must not stop the reports.
         let result = tokio::time::timeout(self.state.get_lease() / 4, self.state.record_position()).await;
+        self.cannot_free_blocks = result.is_err();
         result.is_ok_and(|nonce| generation_nonce.is_none_or(|expected| expected == nonce))
     }
 
@@ -272,6 +296,7 @@ impl Reconciler {
             missing_block_count,
             fetched_block_count: state.fetched_blocks.get(),
             has_corrupt_blocks,
+            cannot_free_blocks: self.cannot_free_blocks,
             wall_time_nanos: state.environment.clock.get_wall_time_nanos(),
             placement_progress: placement_progress.unwrap_or_default(),
             write_error: self.write_monitor.poll_error(&state.storage, state.get_lease()),

@@ -1,9 +1,14 @@
 //! `logmerge discard-lost-metadata`
 
+use std::collections::BTreeMap;
+use std::time::SystemTime;
+
 use anyhow::{Context, ensure};
 use logmerge_admin::AdminClient;
-use logmerge_check::fsck::{FsckOptions, LostMetadata, ProblemKind, check_cluster, find_lost_metadata};
-use logmerge_format::{BlockId, NodeRef};
+use logmerge_check::fsck::{
+    FsckOptions, FsckReport, LostMetadata, ProblemKind, check_cluster, find_lost_metadata,
+};
+use logmerge_format::{BlockId, InodeNumber, NodeRef};
 use logmerge_fs::{FileSystem, Options};
 
 use crate::options::GlobalOptions;
@@ -12,7 +17,8 @@ use crate::progress::wait_with_progress;
 
 const HELP: &str = "Without --confirm it changes nothing, and prints the affected ranges of keys and inodes, and a code.
 Discarding cannot be undone: files in those ranges may be missing, outdated or partly zeros. It ends with a fence of
-every client, so stop the writers first. If it is interrupted, repeat it.
+every client, so stop the writers first. Files that have lost all names move to /lost+found-TIME. If it is interrupted,
+repeat it.
 
 Examples:
   logmerge discard-lost-metadata
@@ -64,11 +70,40 @@ async fn finish_discard(admin: &AdminClient, options: &GlobalOptions) -> anyhow:
     print_line("discarded. `logmerge fsck` lists the inconsistent inodes")
 }
 
-/// Changes nothing in a file system that is consistent.
-async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<()> {
+async fn run_fsck(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<FsckReport> {
     let (transport, fsck_options) = (options.create_admin_transport()?, FsckOptions::default());
     let check = check_cluster(transport, &fsck_options, &|_| {});
-    let report = admin.run_with_leader(check, |error| eprintln!("waiting: {error}")).await??;
+    Ok(admin.run_with_leader(check, |error| eprintln!("waiting: {error}")).await??)
+}
+
+/// Nothing could read or delete such a file. One check finds a bounded number of them, so it is repeated.
+async fn link_nameless_inodes(
+    admin: &AdminClient,
+    options: &GlobalOptions,
+    file_system: &FileSystem,
+    mut link_counts: BTreeMap<InodeNumber, u64>,
+) -> anyhow::Result<()> {
+    if link_counts.is_empty() {
+        return Ok(());
+    }
+    // The files' former ancestors may have kept other users out.
+    let name = format!("lost+found-{}", humantime::format_rfc3339_millis(SystemTime::now()));
+    let directory = file_system.mkdir(InodeNumber::ROOT, &name, 0o700).await?.inode;
+    while !link_counts.is_empty() {
+        for (inode, link_count) in link_counts {
+            print_line(format!("linking a file without a name (path=/{name}/{})", inode.0))?;
+            let result = file_system.link_nameless_inode(inode, link_count, directory).await;
+            result.with_context(|| format!("link failed; repeat the command (inode={inode})"))?;
+        }
+        file_system.commit().await?;
+        link_counts = run_fsck(admin, options).await?.nameless_inodes;
+    }
+    Ok(())
+}
+
+/// Changes nothing in a file system that is consistent.
+async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<()> {
+    let report = run_fsck(admin, options).await?;
     admin.free_leaked_blocks(&report.leaked_blocks).await?;
     if report.problem_counts.contains_key(&ProblemKind::MissingRoot) {
         print_line("creating the root directory again, with mode 0755")?;
@@ -88,6 +123,7 @@ async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::R
                 failed_inodes.push(inode.0);
             }
         }
+        link_nameless_inodes(admin, options, &file_system, report.nameless_inodes).await?;
         file_system.close().await?;
         ensure!(failed_inodes.is_empty(), "repair failed; remove these files (inodes={failed_inodes:?})");
     }

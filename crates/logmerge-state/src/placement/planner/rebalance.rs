@@ -1,8 +1,9 @@
 //! Balances the stores. No move adds to the replicas that share a host or a failure domain.
 //!
 //! New data spreads evenly over the groups, so each store gets groups in proportion to its capacity. The data that exists
-//! may be uneven, so a store is **overfull** if it is much fuller than that predicts. Large groups leave an overfull store,
-//! and no move for the sake of group counts makes one. So the two kinds of moves do not undo each other.
+//! may be uneven, so a store is **overfull** if it is much fuller than that predicts. Large groups leave an overfull store
+//! until it is down to a lower, **settled** usage, and no move for the sake of group counts fills a store beyond that. So the two
+//! kinds of moves do not undo each other, and churn of less than the difference starts neither.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +15,8 @@ use super::{PlacementChange, PlacementPlanner, ReconciledEpochs, exclude_store};
 const MIN_OVERFULL_FRACTION: f64 = 0.6;
 /// An overfull store exceeds its predicted usage by this fraction of its capacity. Churn below it moves nothing.
 const OVERFULL_MARGIN: f64 = 0.05;
+/// The settled usage is this fraction of the capacity below the overfull one, and so still above the predicted one.
+const HYSTERESIS: f64 = 0.04;
 
 #[derive(Clone, Copy)]
 struct Move {
@@ -49,8 +52,12 @@ impl PlacementPlanner<'_> {
         let mut balancer = Balancer::new(self, &stores, epochs, group_sizes);
         let mut changes = Vec::new();
         // A full store cannot reconcile, so its groups move without waiting for that.
-        while let Some(next_move) = balancer.find_byte_move() {
-            changes.push(balancer.record_move(next_move));
+        let mut overfull_stores = stores;
+        overfull_stores.retain(|&store_id| balancer.get_usage(store_id, 0) > balancer.overfull_fraction);
+        for max_usage in [balancer.overfull_fraction, balancer.get_settled_fraction()] {
+            while let Some(next_move) = balancer.find_byte_move(&overfull_stores, max_usage) {
+                changes.push(balancer.record_move(next_move));
+            }
         }
         if changes.is_empty() && is_reconciled {
             while let Some(next_move) = balancer.find_count_move() {
@@ -98,12 +105,16 @@ impl<'a> Balancer<'a> {
             / self.planner.placement.stores[&store_id].capacity_bytes as f64
     }
 
-    fn is_allowed(&self, Move { group_index, old_store, new_store }: Move) -> bool {
+    fn get_settled_fraction(&self) -> f64 {
+        self.overfull_fraction - HYSTERESIS
+    }
+
+    fn is_allowed(&self, Move { group_index, old_store, new_store }: Move, max_usage: f64) -> bool {
         let PlacementPlanner { placement, domains, .. } = &self.planner;
         let members = &placement.map.groups[group_index].stores;
         let kept_stores = exclude_store(members, Some(old_store));
         !members.contains(&new_store)
-            && self.get_usage(new_store, self.group_sizes[group_index] as i64) <= self.overfull_fraction
+            && self.get_usage(new_store, self.group_sizes[group_index] as i64) <= max_usage
             && domains.compute_overlap(new_store, &kept_stores)
                 <= domains.compute_overlap(old_store, &kept_stores)
             && kept_stores
@@ -111,10 +122,10 @@ impl<'a> Balancer<'a> {
                 .all(|&store_id| self.planner.has_reconciled(self.epochs, store_id, group_index))
     }
 
-    /// Finds the largest group of an overfull store that fits elsewhere, and the store that it fills least.
-    fn find_byte_move(&self) -> Option<Move> {
+    /// Finds the largest group of one of `old_stores` above `max_usage` that fits elsewhere, and the store that it fills least.
+    fn find_byte_move(&self, old_stores: &[StoreId], max_usage: f64) -> Option<Move> {
         let stores = self.used_bytes.keys().copied();
-        stores.clone().filter(|&store_id| self.get_usage(store_id, 0) > self.overfull_fraction).find_map(
+        old_stores.iter().copied().filter(|&store_id| self.get_usage(store_id, 0) > max_usage).find_map(
             |old_store| {
                 let mean_bytes = self.used_bytes[&old_store] / self.planner.group_counts[&old_store];
                 let find_target = |&group_index: &usize| {
@@ -123,7 +134,7 @@ impl<'a> Balancer<'a> {
                     (stores.clone())
                         .filter(|&new_store| size_bytes >= mean_bytes && self.planner.has_room(new_store))
                         .map(|new_store| Move { group_index, old_store, new_store })
-                        .filter(|&candidate| self.is_allowed(candidate))
+                        .filter(|&candidate| self.is_allowed(candidate, max_usage))
                         .min_by(|left, right| get_usage(left).total_cmp(&get_usage(right)))
                 };
                 let moves = self.movable_groups[&old_store].iter().filter_map(find_target);
@@ -148,7 +159,7 @@ impl<'a> Balancer<'a> {
                     let group_indexes = self.movable_groups[&old_store].iter();
                     group_indexes.map(move |&group_index| Move { group_index, old_store, new_store })
                 })
-                .find(|&candidate| self.is_allowed(candidate));
+                .find(|&candidate| self.is_allowed(candidate, self.get_settled_fraction()));
             unfillable_stores.extend(next_move.is_none().then_some(new_store));
             next_move
         };
