@@ -87,7 +87,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [store-layout](store-layout.md) | A log of zones with compaction | One sequential write and one sync per commit | Yes |
 | [store-repair](store-repair.md) | Switch writers at once, and keep the old store readable | Stores are added, drained and replaced online | Yes |
 | [two-dead-stores](two-dead-stores.md) | Writers skip unwritable groups; half of the stores can stand in for the witnesses, and replace them | From 23 s, or 10 min, below half of the rate to 0 to 1 s | Yes |
-| [replica-placement](replica-placement.md) | Place by host and failure domain; bytes only correct | No two replicas on one host; the thresholds are untuned | Yes |
+| [replica-placement](replica-placement.md) | Place by host and failure domain; bytes only correct; groups split | No two replicas on one host; 97% of the raw third for 576 stores; the thresholds are untuned | Yes |
 | [store-saturation](store-saturation.md) | The side with the evidence decides a timeout | Saturated stores make progress | Yes. Its two open cases are fixed |
 | [lost-blocks](lost-blocks.md) | Contain damage, and discard lost nodes on request | One bad sector or block no longer stops the cluster for good | Yes |
 | [transport](transport.md) | One buffer and writer task per connection; roles in certificates | Messages batch by themselves | Yes |

@@ -24,3 +24,33 @@ weights follow the churn, and every move makes writers confirm their blocks agai
 So counts stay the target, and bytes only veto and correct. Groups leave a store that is over 60% full and 5 points above what its count
 predicts, and no move may create such a store. The count rule then sends small groups back. The two thresholds were not tuned.
 The leader scans the ledger for the sizes, which keeps them out of the commit path and of the stored format.
+
+## The number of groups
+
+With 256 groups, each of 576 stores had one or two, and the capacity followed those with two. A margin of 10% for imbalance came on top: 576 stores of 14 TiB offered 60% of their third.
+
+| Option | Why not, or why |
+|---|---|
+| A large fixed number | Every client of a small cluster would hold and fetch a large map |
+| Rendezvous hashing without a table | Epochs, leaving stores and the stores' progress are all kept by group |
+| **Double the groups until each store has at least 48 replicas** | A segment's group is its hash modulo the count, so a split copies a table entry and moves nothing. The existing balancer does the rest |
+
+A split raises every epoch. Stores report their incomplete groups by index, so an older report would otherwise show the new half as complete, and a leaving store could be released.
+
+The margin is now three standard deviations of a store's share of 64 MiB segments, between 2% and 10%. Each change gains by itself: for 576 stores the groups raise 60% to 89%, and the margin raises that to 97%.
+
+These figures are from the planner alone, in `tests/placement.rs`, with 12 stores of 14 TiB on each host. No cluster of over 17 stores has run a split.
+
+| Stores, racks | Groups | Capacity, of the raw third | Stores that hold a replica of a repaired group |
+|---|---|---|---|
+| 48, 4 | 1,024 | 98.0% | 47 |
+| 252, 3 | 4,096 | 97.5% | 111 |
+| 576, 8 | 16,384 | 97.2% | 213 |
+| 1,024, 16 | 16,384 | 98.0% | 132 |
+| 576, 8, from format version 3 | 16,384 | 97.2%, after moving 8,093 of 49,152 replicas | Not counted |
+
+A repair is thus shared by many stores, but not by all: that would take a third as many groups for each store as there are stores. After a migration, the groups that did not move still have their parent's three stores.
+A dead store's replicas then go to many others, but are read from few.
+
+Three searches were quadratic, and would have taken seconds at this size: the least overlap, which `apply` computes for each store start; the balancer's; and the group counts of `status`. Planning now also runs off the leader's async threads.
+Each store still reads the whole ledger after every change of the map, which is the next limit for large clusters. It was not measured.

@@ -11,7 +11,7 @@ groups:
         expr: max(logmerge_cluster_unwritable_groups) > 0
         for: 1m
         labels: {severity: critical}
-        annotations: {summary: "Too many stores are down or cannot write. Run logmerge status."}
+        annotations: {summary: "Some placement groups have no majority of writable stores, which can block commits. Run logmerge status."}
       - alert: LogmergeDegraded
         expr: max(logmerge_cluster_healthy) == 0
         for: 5m

@@ -1,7 +1,9 @@
 # After a small store is added, groups move back and forth while clients write
 
-Open. A tester (a model) found it with `operator/added-store-never-stops-rebalancing`: 43 placement changes in 45 s, so `status --wait` does not return until the writes stop. It needs uneven groups, and so small stores.
+A tester (a model) found it with `operator/added-store-never-stops-rebalancing`: 43 placement changes in 45 s, so `status --wait` does not return until the writes stop. It needs uneven groups, and so small stores.
 
 **Cause, from the code.** `find_byte_move` takes a store just below `overfull_fraction`, `find_count_move` refills it up to that fraction, and the next writes make it overfull again.
 
 **Failed attempt.** In `is_allowed`, a move for the sake of group counts had to stay 0.025 of the capacity below that fraction. The script still failed 4 of 4 runs, with 30 to 34 changes, so that was dropped.
+
+**Fix.** Both kinds of moves stopped at one threshold: the status showed two stores held at 60 to 62% while two were at 50%. Now an overfull store is emptied to 4 points below it, and moves by count stop there too. The failed attempt had only the second half.

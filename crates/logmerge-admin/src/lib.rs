@@ -2,8 +2,8 @@
 
 mod diagnosis;
 mod recovery;
-mod upgrade;
 mod stop_check;
+mod upgrade;
 
 use std::time::Duration;
 

@@ -299,3 +299,18 @@ async fn group_that_overflows_a_small_store_moves_and_writes_continue() {
     }
     panic!("no write overflowed the small store");
 }
+
+#[tokio::test(start_paused = true)]
+async fn groups_split_under_load_and_a_dead_store_is_then_replaced() {
+    let mut test = LoadedCluster::start(16).await;
+    assert_eq!(test.cluster.get_status().await.placement_groups, 256);
+    test.cluster.stop_node(NodeId::Store(0)).await;
+    test.cluster.start_node(NodeId::Store(16)).await;
+    test.run_until(|status| status.placement_groups == 512).await;
+    test.cluster.set_store_membership(0, Draining).await.unwrap();
+    test.run_until(|status| status.moving_groups > 0).await;
+    test.cluster.restart_node(test.cluster.wait_for_leader().await).await;
+    test.run_until_placed(&[&[0][..], &[96; 16]].concat()).await;
+    test.run_until(|status| status.stores[1..].iter().all(|store| store.caught_up)).await;
+    test.verify_without_stores([1, 2]).await;
+}

@@ -109,3 +109,24 @@ fn every_role_exports_metrics_and_the_alert_rules_use_only_those() {
         assert!(pages.concat().contains(&format!("\n{name} ")), "no role exports the metric (name={name})");
     }
 }
+
+#[test]
+fn status_summarizes_healthy_stores_and_ok_to_stop_counts_only_running_ones() {
+    let cluster = Cluster::start("--mounts 0 --workers 0 --stores 10 --store-capacity 256MiB");
+    let status = cluster.run_command("status");
+    assert!(status.contains("survives the loss of any one store, but NOT of a host"), "{status}");
+    assert!(status.contains("10 up, in 1 failure domain") && !status.contains("store 9"), "{status}");
+    let status = cluster.run_command("status --all-stores");
+    assert!(status.contains("store 9") && status.matches(", witness").count() >= 3, "{status}");
+
+    wait_until(|| cluster.create_command("stores ok-to-stop 1").status().unwrap().success());
+    cluster.assert_command_fails("stores ok-to-stop 10", "not in the cluster map");
+    cluster.assert_command_fails("stores ok-to-stop 0 1", "would lack a majority");
+    // The leader still counts this store as up.
+    cluster.send_signal("store-0", Signal::KILL);
+    cluster.assert_command_fails("stores ok-to-stop 1", "down_or_catching_up={0");
+    cluster.send_signal("store-1", Signal::KILL);
+    wait_for_problem(&cluster, "Commits use the other groups");
+    let status = cluster.run_command("status");
+    assert!(status.matches("DOWN, in ").count() == 2, "{status}");
+}
