@@ -28,6 +28,10 @@ A store is unresponsive after a failed connection, or after a handshake or ping 
 A writer skips only while a quarter of the groups is writable. So with three stores, or when the client's own link is down, it waits as before. The first abandoned write probes
 every store, since a dead rack's stores would otherwise be found one write at a time.
 
+**The first version livelocked on a slow link.** With 12 stores and the client's link limited to 20 Mbit/s, its own queue delayed the pings, and it abandoned every attempt to commit 16 MiB.
+That had taken 21 s before, and did not finish in 100 s. Every earlier test of a slow link had three stores, where nothing is ever abandoned. Now silence abandons a write only if the client has had no batch of 128 KiB in flight for 5 s,
+and at most once in 20 s. Otherwise two connections must have failed for 1 s. So a streaming writer loses about 6 s to two stores that are powered off. `storage/slow-link-repeats-no-commit` is the test.
+
 The planner is unchanged. A group with one remaining replica still waits for `store_failure_timeout`, and revocation deadlines are still suspended meanwhile.
 
 ## Witnesses

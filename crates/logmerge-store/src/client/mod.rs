@@ -42,21 +42,18 @@ impl Placement {
         store_ids.iter().filter_map(|store_id| self.connections.get(store_id)).collect()
     }
 
-    fn has_responsive_majority(&self, group: &PlacementGroup) -> bool {
-        group.has_majority(|id| {
-            self.connections.get(&id).is_some_and(|connection| !connection.is_unresponsive())
-        })
+    fn has_majority(&self, group: &PlacementGroup, is_failed: fn(&StoreConnection) -> bool) -> bool {
+        group.has_majority(|id| self.connections.get(&id).is_some_and(|connection| !is_failed(connection)))
     }
 
     /// Whether the group of `segment_id` has no responsive majority, while enough other groups have one.
     fn should_avoid_segment(&self, segment_id: SegmentId) -> bool {
-        if self.has_responsive_majority(self.map.get_group(segment_id)) {
-            return false;
-        }
+        let is_writable =
+            |group: &&PlacementGroup| self.has_majority(group, StoreConnection::is_unresponsive);
         let sampled_groups = &self.map.groups[..self.map.groups.len().min(SAMPLED_GROUP_COUNT)];
-        let writable_count =
-            sampled_groups.iter().filter(|group| self.has_responsive_majority(group)).count();
-        writable_count * MAX_SEGMENTS_PER_WRITABLE_SEGMENT >= sampled_groups.len()
+        !is_writable(&self.map.get_group(segment_id))
+            && sampled_groups.iter().filter(is_writable).count() * MAX_SEGMENTS_PER_WRITABLE_SEGMENT
+                >= sampled_groups.len()
     }
 
     /// Returns the stores that may hold `segment_id`, in the order to try them. `seed` spreads the load.
@@ -84,6 +81,8 @@ struct ClientState {
     /// Writes that are durable at a majority and still on their way to the other replicas.
     background_writes: Mutex<JoinSet<()>>,
     write_progress_count: AtomicU64,
+    /// No write is abandoned for mere silence before this time.
+    silence_trust_time: Mutex<Instant>,
     /// The duration and the end time of the last request that returned a block.
     last_read: Mutex<Option<(Duration, Instant)>>,
     replica_seed: u64,
@@ -109,6 +108,7 @@ impl BlockClient {
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
             write_progress_count: AtomicU64::new(0),
+            silence_trust_time: Mutex::new(Instant::now()),
             last_read: Mutex::default(),
             replica_seed: environment.random.generate_u64(),
             block_reads: register("block_reads", "Blocks requested from stores, except leaf readahead"),

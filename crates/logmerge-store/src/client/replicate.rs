@@ -4,13 +4,15 @@
 //! addresses change, the batch is sent to every replica again. When only the epoch rises, the batch finishes under the
 //! old one, and the flush confirms it.
 //!
-//! A write to a group without a responsive majority fails at once if other groups are writable. Its caller repeats the
-//! commit or the merge attempt in new segments, and the writer skips those of such groups.
+//! A write to a group without a responsive majority is abandoned if other groups are writable. Its caller repeats the
+//! commit or the merge attempt in new segments, and the writer skips those of such groups. A client's own large writes can
+//! silence a slow link, and are costly to repeat. So near those, and after an abandoned write, only failed connections count.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::Duration;
 
 use futures::future::{Fuse, FusedFuture};
 use futures::stream::FuturesUnordered;
@@ -26,6 +28,8 @@ use crate::protocol::{Block, RequestError, StoreRequest, StoreResponse};
 const RETRY_DELAY_DIVISOR: u32 = 50;
 /// A pending write checks its replicas this often: every 100 ms by default.
 const CHECKS_PER_LEASE: u32 = 100;
+/// Three replicas of this size take 0.5 s at 6 Mbit/s.
+const LARGE_WRITE_BYTES: usize = 128 << 10;
 /// A write fails when errors have ruled out a majority for this long. Waiting for a busy replica does not count.
 const WRITE_TIMEOUT_LEASES: u32 = 2;
 
@@ -119,7 +123,8 @@ impl BlockClient {
             group.stores.iter().partition(|store_id| placement.connections.contains_key(store_id));
         let mut retry_timer = pin!(Fuse::terminated());
         let mut refresh = Fuse::terminated();
-        let mut deadline = None;
+        let (mut deadline, mut down_time) = (None, None);
+        let size_bytes = blocks.iter().map(|block| block.contents.len()).sum();
         let mut is_epoch_stale = false;
         // A silent replica has failed by then, so any that is still pending is connected and busy.
         let busy_time = Instant::now() + self.get_lease() * 2 / 3;
@@ -168,7 +173,16 @@ impl BlockClient {
             {
                 return WriteOutcome::Refused;
             }
-            if placement.should_avoid_segment(segment_id) {
+            if size_bytes >= LARGE_WRITE_BYTES {
+                self.distrust_silence(self.get_lease() / 2);
+            }
+            // A connection that has timed out on a slow link is made again within this delay.
+            down_time = (!placement.has_majority(group, StoreConnection::is_down))
+                .then(|| down_time.unwrap_or_else(Instant::now));
+            let is_certain = down_time.is_some_and(|time| time.elapsed() >= self.get_lease() / 10)
+                || Instant::now() >= *self.0.silence_trust_time.lock();
+            if is_certain && placement.should_avoid_segment(segment_id) {
+                self.distrust_silence(self.get_lease() * WRITE_TIMEOUT_LEASES);
                 // Stores often fail together, and each silent one would delay another write.
                 placement.connections.values().for_each(|connection| connection.probe_connection());
                 return WriteOutcome::Abandoned;
@@ -194,11 +208,15 @@ impl BlockClient {
             }
         }
         if !pending_ids.is_empty() {
-            let size_bytes = blocks.iter().map(|block| block.contents.len()).sum();
             self.finish_in_background(&placement.get_connections(&pending_ids), size_bytes, writes.count());
         }
         self.0.write_progress_count.fetch_add(1, Ordering::Relaxed);
         WriteOutcome::Durable { epoch: group.epoch }
+    }
+
+    fn distrust_silence(&self, duration: Duration) {
+        let mut trust_time = self.0.silence_trust_time.lock();
+        *trust_time = (Instant::now() + duration).max(*trust_time);
     }
 
     fn have_replicas_changed(&self, placement: &Placement, segment_id: SegmentId) -> bool {

@@ -92,6 +92,18 @@ async fn wrong_links_and_orphans_are_found() {
 }
 
 #[tokio::test]
+async fn only_a_linked_inode_without_any_entry_is_nameless() {
+    let remove_entries = |items: &mut Items| {
+        // `FILE` keeps one of its two names, and `OUTER` has a wrong parent.
+        items.remove_item(Key::for_entry(ROOT, b"file"));
+        items.edit_inode(OUTER, |value| value.parent_or_device = INNER.0);
+        items.remove_item(Key::for_entry(OUTER, b"inner"));
+    };
+    let (report, _) = Image::build(remove_entries, false).await.run_check().await;
+    assert_eq!(report.nameless_inodes, [(INNER, 1)].into());
+}
+
+#[tokio::test]
 async fn invalid_items_and_items_of_missing_inodes_are_found() {
     run_item_cases(&[
         ("short key", |items| items.put_item(Key::from_bytes(&[0, 0, 1]), ""), &[InvalidItem]),
