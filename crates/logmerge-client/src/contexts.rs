@@ -135,6 +135,10 @@ impl BlockedOperations {
         })
     }
 
+    pub fn needs_range(&self, range: &KeyRange) -> bool {
+        self.0.values().any(|context| context.needs_range(range, None))
+    }
+
     /// Whether an operation needs a shared lock on `key`.
     pub fn is_reading(&self, key: &Key) -> bool {
         let mut locks = self.0.values().flat_map(|context| context.locks.iter().chain(&context.new_locks));

@@ -15,6 +15,9 @@ use crate::orphans::{Cleanup, reclaim_inode};
 use crate::types::PERMISSION_MASK;
 use crate::{AttributeChanges, Attributes, FileSystem, FileType, Result, TimeChange};
 
+/// An operation can declare about 3,000 locks. It would request each further one alone, and then run again from its start.
+const PREFETCH_BATCH_COUNT: usize = 1024;
+
 impl FileSystem {
     /// Returns the attributes of `name` in `parent`.
     pub async fn lookup(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<Attributes> {
@@ -44,8 +47,15 @@ impl FileSystem {
             .await
     }
 
-    /// Caches `inodes` with one lock request, ahead of a [`get_attributes`](Self::get_attributes) of each.
+    /// Caches `inodes` with one lock request for each 1,024, ahead of a [`get_attributes`](Self::get_attributes) of each.
     pub async fn prefetch_attributes(&self, inodes: &[InodeNumber]) -> Result<()> {
+        for batch in inodes.chunks(PREFETCH_BATCH_COUNT) {
+            self.prefetch_attribute_batch(batch).await?;
+        }
+        Ok(())
+    }
+
+    async fn prefetch_attribute_batch(&self, inodes: &[InodeNumber]) -> Result<()> {
         self.run(|operation| {
             operation.declare_internal();
             for inode in inodes {

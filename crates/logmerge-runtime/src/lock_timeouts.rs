@@ -6,6 +6,8 @@ use crate::Settings;
 
 #[derive(Clone, Copy, Debug)]
 pub struct LockTimeouts {
+    /// 8 ms: a client may keep changing a range for this long after its grant, although another waits.
+    pub time_slice: Duration,
     /// 50 ms: a request stops waiting for an optional revocation.
     pub offer_timeout: Duration,
     /// 100 ms: a client counts as writing a directory for this long after a change.
@@ -73,6 +75,7 @@ impl Settings {
     pub fn compute_lock_timeouts(&self) -> LockTimeouts {
         let &Self { lease, commit_interval, .. } = self;
         LockTimeouts {
+            time_slice: lease / 1250,
             offer_timeout: lease / 200,
             writer_window: lease / 100,
             slow_load_timeout: lease / 100,

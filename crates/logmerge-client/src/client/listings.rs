@@ -53,7 +53,7 @@ struct Snapshot {
 }
 
 enum Scan {
-    Items(Vec<(Key, Bytes)>),
+    Items(EntryBatch),
     Snapshot(Snapshot),
 }
 
@@ -90,23 +90,32 @@ impl Operation<'_> {
         if listing.client_id == self.state.session.client_id()
             && listing.locked_names.as_ref().is_some_and(|names| names.contains_range(range))
             && (!self.state.locks.held().is_held(range, LockMode::Shared)
-                || self.state.get_lock_view().find_blocking_revocation(range, LockMode::Shared).is_some())
+                || self.state.get_lock_view().is_revoked(range, LockMode::Shared))
         {
             let view = listing.view.clone().filter(|(_, tick)| *tick > self.state.commits.last_commit_tick());
             return Ok(self.take_snapshot(range, None, view.map(|(view, _)| view)));
         }
         self.lock_range(range.clone(), LockMode::Shared)?;
-        let tick = self.state.process.tick();
+        // The next batch would find the lock released, and would need a new view.
+        let is_uncached = self.state.get_lock_view().is_revoked(range, LockMode::Shared);
+        let (limit, tick) =
+            (if is_uncached { limit.max(MAX_SNAPSHOT_ITEMS) } else { limit }, self.state.process.tick());
+        let to_scan = |items: Vec<(Key, Bytes)>| {
+            let next_key = items.get(limit - 1).map(|(key, _)| key.to_successor());
+            Scan::Items(EntryBatch { items, next_key, is_uncached })
+        };
         if let Ok(items) = self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick) {
             let items = Vec::from_iter(items.into_iter().map(|(key, value)| (key, value.bytes)));
             self.trace.add_scan(range, LockMode::Shared, limit, &items);
-            return Ok(Scan::Items(items));
+            return Ok(to_scan(items));
         }
         let slot = self.get_exclusive_state()?.get_view_slot(range);
         if let Some(view) = slot.view.get().cloned() {
             let directory = parse_item_key(&range.start).inode;
-            if !ViewReader::new(&self.shared.nodes, &view).has_name_trees(directory, MIN_SNAPSHOT_TREES) {
-                return self.scan(range, LockMode::Shared, limit).map(Scan::Items);
+            if !is_uncached
+                && !ViewReader::new(&self.shared.nodes, &view).has_name_trees(directory, MIN_SNAPSHOT_TREES)
+            {
+                return self.scan(range, LockMode::Shared, limit).map(to_scan);
             }
             // An older view lacks commits of this client that only the item cache has (I4).
             if slot.created_tick > self.state.commits.last_commit_tick() {
@@ -120,7 +129,7 @@ impl Operation<'_> {
 
 impl Client {
     /// Reads entries from the start of `range`, which is not empty and lies within the names of one directory. The batch
-    /// has `limit` entries or reaches the end, unless it comes from a snapshot; then it may have any number.
+    /// has `limit` entries or reaches the end, unless its lock is revoked or it comes from a snapshot; then it may have any number.
     ///
     /// `check` runs in the same operation, as in [`Client::run`], and writes nothing.
     pub async fn list_entries<E: From<ClientError> + From<Blocked>>(
@@ -136,7 +145,7 @@ impl Client {
                 let scan = operation.scan_or_take_snapshot(range, limit, listing);
                 check(operation)?;
                 if let Ok(scan) = &scan {
-                    let entry_count = if let Scan::Items(items) = scan { items.len() } else { limit };
+                    let entry_count = if let Scan::Items(batch) = scan { batch.items.len() } else { limit };
                     operation.state.predictor.record_listing(parse_item_key(&range.start).inode, entry_count);
                 }
                 Ok::<_, E>((scan?, operation.state.session.client_id()))
@@ -151,10 +160,7 @@ impl Client {
                 range.clone()
             });
             let snapshot = match scan {
-                Scan::Items(items) => {
-                    let next_key = items.get(limit - 1).map(|(key, _)| key.to_successor());
-                    return Ok(EntryBatch { items, next_key, is_uncached: false });
-                }
+                Scan::Items(batch) => return Ok(batch),
                 Scan::Snapshot(snapshot) => snapshot,
             };
             self.shared.metrics.snapshot_scans.inc();

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crate::shared::Shared;
 
 /// Pending probes are checked this often in each `writer_window`, so that operations need not look for them.
-const PROBE_CHECKS_PER_WINDOW: u32 = 50;
+const PROBE_CHECKS_PER_WINDOW: u32 = 100;
 
 pub(crate) async fn run_writer_probes(shared: Arc<Shared>) {
     let check_interval = shared.settings().compute_lock_timeouts().writer_window / PROBE_CHECKS_PER_WINDOW;

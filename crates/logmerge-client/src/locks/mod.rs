@@ -6,6 +6,7 @@ mod early_release;
 mod recent_uses;
 mod revocations;
 mod table;
+mod time_slices;
 mod view;
 mod writer_probes;
 

@@ -10,6 +10,7 @@ use super::cache::LockCache;
 use super::early_release::EarlyReleases;
 use super::recent_uses::RecentUses;
 use super::revocations::PendingRevocation;
+use super::time_slices::TimeSlices;
 use crate::commit::PendingRecord;
 use crate::keys::{Restriction, get_spanned_inodes, is_permitted, is_single_name};
 
@@ -27,6 +28,7 @@ pub(crate) struct Locks {
     /// Exclusively locked inodes that another client had open at the time of the grant.
     open_elsewhere: BTreeSet<InodeNumber>,
     recent_uses: RecentUses,
+    time_slices: TimeSlices,
     /// Where the search for excess locks resumes.
     release_position: Key,
 }
@@ -46,6 +48,14 @@ impl Locks {
 
     pub fn recent_uses(&self) -> &RecentUses {
         &self.recent_uses
+    }
+
+    pub fn time_slices(&self) -> &TimeSlices {
+        &self.time_slices
+    }
+
+    pub fn start_time_slice(&mut self, range: KeyRange, end_time: Duration) {
+        self.time_slices.start_slice(range, end_time);
     }
 
     pub fn start_period(&mut self) {

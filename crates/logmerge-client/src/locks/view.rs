@@ -64,22 +64,26 @@ impl<'a> LockView<'a> {
         self.invalidations.is_some_and(|invalidations| invalidations.overlaps(range))
     }
 
-    /// The oldest pending revocation that forbids new use of `range` in `mode`.
-    pub fn find_blocking_revocation(
-        &self,
+    /// The pending revocations that forbid new use of `range` in `mode` once their time slice has ended, oldest first.
+    pub fn iter_blocking_revocations(
+        self,
         range: &KeyRange,
         mode: LockMode,
-    ) -> Option<&'a PendingRevocation> {
-        self.locks.revocations().iter().find(|PendingRevocation { revocation, .. }| {
+    ) -> impl Iterator<Item = &'a PendingRevocation> {
+        self.locks.revocations().iter().filter(move |PendingRevocation { revocation, .. }| {
             !is_permitted(mode, revocation.retained)
                 && revocation.required.overlaps(range)
                 && !self.is_invalidating(&revocation.required)
         })
     }
 
+    pub fn is_revoked(&self, range: &KeyRange, mode: LockMode) -> bool {
+        self.iter_blocking_revocations(range, mode).next().is_some()
+    }
+
     pub fn is_lock_usable(&self, range: &KeyRange, mode: LockMode) -> bool {
         self.locks.held().is_held(range, mode)
-            && self.find_blocking_revocation(range, mode).is_none()
+            && !self.is_revoked(range, mode)
             && self.locks.early_releases().find_blocking_time(range, mode).is_none()
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::{HybridTime, InodeNumber, Key};
+use logmerge_format::{HybridTime, InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::{ClientLockMessage, WriterProbe};
 
 use crate::contexts::BlockedOperations;
@@ -11,8 +11,10 @@ pub(crate) struct PendingProbe {
     pub probe: WriterProbe,
     /// Not below the ctime of any change that preceded the probe.
     pub received_time: HybridTime,
-    /// One `writer_window` after the last of those changes, on the monotonic clock.
-    pub deadline: Duration,
+    /// The probe's window after the last of those changes, on the monotonic clock.
+    pub idle_deadline: Duration,
+    /// Applies instead while an operation waits for locks of the directory. It is one `writer_window` after that change.
+    pub blocked_deadline: Duration,
 }
 
 #[derive(Default)]
@@ -35,7 +37,9 @@ impl WriterProbes {
         get_own_ctime: impl Fn(InodeNumber) -> HybridTime,
     ) -> Vec<(InodeNumber, ClientLockMessage)> {
         let mut answers = Vec::new();
-        self.0.retain(|&PendingProbe { probe, received_time, deadline }| {
+        self.0.retain(|&PendingProbe { probe, received_time, idle_deadline, blocked_deadline }| {
+            let is_blocked = operations.needs_range(&KeyRange::for_directory(probe.directory));
+            let deadline = if is_blocked { blocked_deadline } else { idle_deadline };
             let is_writing = get_own_ctime(probe.directory) > received_time;
             // The next change may follow a read that waits for this answer.
             let is_due = is_writing

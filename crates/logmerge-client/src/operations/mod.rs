@@ -416,7 +416,8 @@ impl<'a> Operation<'a> {
         let mut revocation_time = self
             .state
             .get_lock_view()
-            .find_blocking_revocation(&range, mode)
+            .iter_blocking_revocations(&range, mode)
+            .find(|pending| !pending.try_use_slice(self.state.get_monotonic_time()))
             .map(|pending| pending.received_time);
         let early_release_time = self.state.locks.early_releases().find_blocking_time(&range, mode);
         if let Some(context) = &mut self.context {

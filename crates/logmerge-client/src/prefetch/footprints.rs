@@ -20,6 +20,8 @@ pub(super) enum MissContext {
     Listing { shape: u64, is_repeated: bool },
     /// The `stat` of a directory.
     Time { shape: u64 },
+    /// A read of an inode whose name, if known, was no miss.
+    Inode { shape: u64 },
 }
 
 #[derive(Clone, Copy)]
@@ -65,6 +67,7 @@ impl Counts {
             children: predict_mode(Event::ChildUse, Event::ChildChange, 4),
             is_recursive: is_frequent(Event::Listing, 2),
             lists_children: is_frequent(Event::ChildListing, 4),
+            is_default: false,
         }
     }
 }

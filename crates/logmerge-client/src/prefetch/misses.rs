@@ -254,13 +254,23 @@ impl MissHistory {
 
     pub(super) fn record_time_miss(&self, directory: InodeNumber) -> Prefetch {
         let context = MissContext::Time { shape: self.find_name_shape(directory) };
-        let history = &mut *self.history.lock();
+        self.record_item_miss(Key::for_directory_time(directory), context)
+    }
+
+    /// Returns the likelihood that a change follows the read of `inode`.
+    pub(super) fn record_inode_miss(&self, inode: InodeNumber) -> Likelihood {
+        let context = MissContext::Inode { shape: self.find_name_shape(inode) };
+        self.record_item_miss(Key::for_inode(inode), context).select_footprint(true).change
+    }
+
+    fn record_item_miss(&self, key: Key, context: MissContext) -> Prefetch {
+        let (history, inode) = (&mut *self.history.lock(), parse_item_key(&key).inode);
         let prefetch = Prefetch { absent: None, present: history.footprints.predict_footprint(context) };
-        let number = history.add_miss(Some(Key::for_directory_time(directory)), context, prefetch);
+        let number = history.add_miss(Some(key), context, prefetch);
         if let Some(miss) = history.misses.back_mut() {
             (miss.pending_context, miss.contexts) = (None, history.footprints.count_miss(context));
         }
-        self.watch_inode(&mut history.watches, directory).add_observer(number, true, u32::MAX);
+        self.watch_inode(&mut history.watches, inode).add_observer(number, true, u32::MAX);
         prefetch
     }
 
@@ -271,7 +281,8 @@ impl MissHistory {
             shape,
             is_repeated: self.watch_inode(&mut history.watches, directory).is_listed,
         };
-        let default = Footprint { siblings: Some(LockMode::Shared), ..Footprint::default() };
+        let default =
+            Footprint { siblings: Some(LockMode::Shared), is_default: true, ..Footprint::default() };
         let footprint = history.footprints.predict_footprint(context).unwrap_or(default);
         let prefetch =
             Prefetch { absent: None, present: Some(Footprint { is_recursive: true, ..footprint }) };

@@ -104,6 +104,9 @@ impl LockUsage {
             KeyKind::DirectoryTime if mode == LockMode::Shared => misses.record_time_miss(inode),
             KeyKind::Inode => {
                 let mut found = misses.find_inode(inode);
+                if mode == LockMode::Shared {
+                    found.footprint.change = found.footprint.change.max(misses.record_inode_miss(inode));
+                }
                 inodes = Some(self.choose_adjacent_inodes(view, inode, mode, &mut found));
                 Prefetch { absent: None, present: Some(found.footprint) }
             }

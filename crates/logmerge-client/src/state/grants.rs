@@ -15,14 +15,18 @@ use crate::shards::{GrantedPart, ShardRequest};
 impl State {
     pub fn apply_lock_message(&mut self, shard_id: ShardId, message: ServerLockMessage) {
         match message {
-            ServerLockMessage::Grant(grant) => {
+            ServerLockMessage::Grant(mut grant) => {
                 let request = self.remove_shard_request(shard_id, grant.request_id);
                 let part = self.shards.count_grant(shard_id, request).and_then(|wait_id| {
                     let (ticket, now) = ((shard_id, grant.ticket), self.get_monotonic_time());
                     let Self { shards, operations, process, metrics, .. } = self;
                     shards.record_granted_part(wait_id, ticket, now, operations, &mut process.ticks, metrics)
                 });
+                let revocations = std::mem::take(&mut grant.revocations);
                 self.apply_grant(*grant, part);
+                revocations
+                    .into_iter()
+                    .for_each(|revocation| self.add_transient_revocation(shard_id, revocation));
             }
             ServerLockMessage::Revoke(revocation) => self.add_revocation(shard_id, revocation),
             ServerLockMessage::View { request_id, view } => {
@@ -38,7 +42,7 @@ impl State {
                     reply.send(is_open).ok();
                 }
             }
-            ServerLockMessage::ProbeWriter(probe) => self.queue_writer_probe(probe),
+            ServerLockMessage::ProbeWriter { probe, window } => self.queue_writer_probe(probe, window),
             ServerLockMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
         }
     }
@@ -125,6 +129,10 @@ impl State {
             if part.completion.is_some() {
                 context.grant_count += 1;
                 (context.pinned_tick, context.activity_time) = (Some(tick), grant_time);
+                let end_time = grant_time + self.environment.settings.compute_lock_timeouts().time_slice;
+                for (range, _) in context.locks.iter().filter(|(_, mode)| *mode != LockMode::Shared) {
+                    self.locks.start_time_slice(range.clone(), end_time);
+                }
             }
             for directory in grant.unlocked_times {
                 context

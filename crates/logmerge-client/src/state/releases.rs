@@ -81,7 +81,9 @@ impl State {
         tracing::trace!(ranges = ?release.ranges, revocation_id = release.revocation_id, "releasing locks");
         let ranges = release.ranges.clone();
         ranges.iter().for_each(|(range, retained)| self.get_use_protocol().prepare_release(range, *retained));
-        if let Some(held_parts) = release.revocation_id.and_then(|_| self.locks.list_held_names(&ranges[0])) {
+        if let Some(held_parts) =
+            release.revocation_id.and_then(|_| self.locks.list_held_names(ranges.first()?))
+        {
             release.ranges.splice(..1, held_parts);
         }
         let open_inodes = ranges

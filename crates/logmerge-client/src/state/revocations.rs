@@ -29,13 +29,19 @@ impl State {
             (revocation.required, revocation.retained, revocation.prefetch) =
                 (range, None, Prefetch::default());
         }
-        let mut pending = PendingRevocation {
-            shard_id,
-            revocation,
-            original_range,
-            phase: RevocationPhase::AwaitingPins,
-            received_time: self.get_monotonic_time(),
-        };
+        let now = self.get_monotonic_time();
+        let slice_end_time = self.locks.time_slices().find_end_time(&original_range, now);
+        let pending = PendingRevocation::new(shard_id, revocation, now);
+        self.start_revocation(PendingRevocation { original_range, slice_end_time, ..pending });
+    }
+
+    /// Call it for each of `Grant::revocations`, after the grant has pinned its locks.
+    pub(super) fn add_transient_revocation(&mut self, shard_id: ShardId, revocation: Revocation) {
+        let pending = PendingRevocation::new(shard_id, revocation, self.get_monotonic_time());
+        self.start_revocation(PendingRevocation { is_transient: true, ..pending });
+    }
+
+    fn start_revocation(&mut self, mut pending: PendingRevocation) {
         if !self.try_answer_revocation(&mut pending) {
             self.locks.add_revocations([pending]);
             self.resume_satisfied_requests();
@@ -70,19 +76,18 @@ impl State {
     }
 
     fn try_answer_revocation(&mut self, pending: &mut PendingRevocation) -> bool {
-        let phase = self.start_next_phase(&pending.revocation);
+        let phase = self.start_next_phase(pending);
         match phase {
             Some(phase) => pending.phase = phase,
+            None if pending.is_transient => self.answer_transient_revocation(pending),
             None => self.answer_revocation(pending),
         }
         phase.is_none()
     }
 
     /// Returns `None` if the revocation can be answered now.
-    fn start_next_phase(
-        &mut self,
-        &Revocation { ref required, retained, .. }: &Revocation,
-    ) -> Option<RevocationPhase> {
+    fn start_next_phase(&mut self, pending: &PendingRevocation) -> Option<RevocationPhase> {
+        let Revocation { ref required, retained, .. } = pending.revocation;
         let is_part_pinned = |(pinned, mode): (&KeyRange, LockMode)| {
             !is_permitted(mode, retained) && pinned.overlaps(required)
         };
@@ -98,11 +103,20 @@ impl State {
             self.signals.state_changed.notify_waiters();
             return Some(RevocationPhase::InvalidatingPages);
         }
-        let needs_commit = self.get_lock_view().needs_commit(required, retained);
+        let needs_commit = !pending.is_transient && self.get_lock_view().needs_commit(required, retained);
         if needs_commit && self.items.has_open_changes(required) {
             self.request_commit();
         }
         needs_commit.then_some(RevocationPhase::AwaitingCommit)
+    }
+
+    fn answer_transient_revocation(&mut self, pending: &PendingRevocation) {
+        let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
+        let held = self.locks.held().iter_held(required);
+        let released = held.filter(|(_, mode)| *mode == LockMode::Shared || retained.is_some());
+        let ranges = released.map(|(range, _)| (range, retained)).collect();
+        let release = Release { revocation_id: Some(revocation_id), ranges, ..Release::default() };
+        self.release_locks(Some(pending.shard_id), release);
     }
 
     fn answer_revocation(&mut self, pending: &PendingRevocation) {

@@ -9,15 +9,19 @@ use super::State;
 use crate::locks::PendingProbe;
 
 impl State {
-    pub fn queue_writer_probe(&mut self, probe: WriterProbe) {
+    pub fn queue_writer_probe(&mut self, probe: WriterProbe, window: Duration) {
         self.metrics.writer_probes.inc();
         let ctime = self.get_own_ctime(probe.directory);
         let received_time = self.read_clock().max(ctime);
-        let window = self.environment.settings.compute_lock_timeouts().writer_window;
-        let deadline =
-            self.get_monotonic_time() + window.saturating_sub(Duration::from_nanos(received_time - ctime));
-        self.writer_probes.add_probe(PendingProbe { probe, received_time, deadline });
-        self.signals.probe_received.notify_one();
+        let (now, idle_duration) = (self.get_monotonic_time(), Duration::from_nanos(received_time - ctime));
+        let writer_window = self.environment.settings.compute_lock_timeouts().writer_window;
+        let [idle_deadline, blocked_deadline] =
+            [window, writer_window].map(|window| now + window.saturating_sub(idle_duration));
+        self.writer_probes.add_probe(PendingProbe { probe, received_time, idle_deadline, blocked_deadline });
+        self.answer_writer_probes();
+        if !self.writer_probes.is_empty() {
+            self.signals.probe_received.notify_one();
+        }
     }
 
     /// The ctime of this client's last change to a shared directory. May be 0 if that is older than `writer_window`.

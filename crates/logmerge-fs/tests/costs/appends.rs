@@ -8,6 +8,8 @@ use tokio::time::{Instant, sleep};
 use crate::harness::{CLIENT_COUNT, Harness};
 
 const APPEND_COUNT: u64 = 50;
+/// A hand-off of 18 ms, and a time slice of 8 ms.
+const TURN_MILLIS: f64 = 26.0;
 const RECORD: [u8; 64] = [1; 64];
 
 async fn append_concurrently(workload: &str, reopens_file: bool) {
@@ -34,19 +36,34 @@ async fn append_concurrently(workload: &str, reopens_file: bool) {
         harness.get_mount(0).get_attributes("log").await.size_bytes,
         total_count * RECORD.len() as u64
     );
-    // An append waits for at most one hand-off by each client.
-    costs.assert_at_most(&[("client_commits", 1.0), ("append", 18.0 * *CLIENT_COUNT as f64)]);
-    // A call that reopens the file spends half of that wait in `open`.
-    let mean_limit_millis = if reopens_file { 9.0 } else { 17.0 } * *CLIENT_COUNT as f64;
-    costs.assert_at_most(&[("mean_append", mean_limit_millis)]);
+    // An append waits for at most one turn of each client.
+    costs.assert_at_most(&[("client_commits", 0.1), ("append", TURN_MILLIS * *CLIENT_COUNT as f64)]);
+    costs.assert_at_most(&[("mean_append", 0.5 * *CLIENT_COUNT as f64)]);
+}
+
+/// Each append is followed by a pause, in which a revocation can arrive.
+#[tokio::test(start_paused = true)]
+async fn continuous_appends_share_their_hand_offs() {
+    let harness = &Harness::start([]).await;
+    harness.get_mount(0).write_file("log", 0).await;
+    let append_records = async |client_index, _| {
+        let file = harness.get_mount(client_index).open_file("log").await;
+        for _ in 0..APPEND_COUNT {
+            harness.time_call("append", file.append(&RECORD)).await.unwrap();
+            sleep(Duration::from_millis(1)).await;
+        }
+    };
+    let costs =
+        harness.measure_units("continuous appends", 1, Duration::ZERO, APPEND_COUNT, append_records).await;
+    costs.assert_at_most(&[("client_lock_requests", 0.25), ("append", TURN_MILLIS * *CLIENT_COUNT as f64)]);
 }
 
 #[tokio::test(start_paused = true)]
-async fn appends_through_open_files_cost_at_most_one_commit_each() {
+async fn appends_through_open_files_share_their_commits() {
     append_concurrently("appends", false).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn appends_that_reopen_the_file_cost_at_most_one_commit_each() {
+async fn appends_that_reopen_the_file_share_their_commits() {
     append_concurrently("reopening appends", true).await;
 }

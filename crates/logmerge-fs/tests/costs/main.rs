@@ -5,6 +5,7 @@
 
 mod appends;
 mod churn;
+mod hand_offs;
 mod harness;
 mod mount;
 mod system_calls;

@@ -26,6 +26,10 @@ impl Mount {
         }
     }
 
+    pub fn read_counter(&self, name: &str) -> u64 {
+        self.file_system.environment().metrics.read_counter(name).unwrap()
+    }
+
     async fn find_child(&self, parent: InodeNumber, name: &str) -> Option<InodeNumber> {
         match self.file_system.lookup_for_walk(parent, name.as_ref(), false).await {
             Err(error) if error.is_not_found() => None,

@@ -1,6 +1,8 @@
 //! Key-range locks, their views, and the inodes that clients use without a lock.
 
 use bytes::Bytes;
+use std::time::Duration;
+
 use logmerge_format::{ClientId, HybridTime, InodeNumber, Key, KeyRange, Sequence};
 use serde::{Deserialize, Serialize};
 
@@ -119,6 +121,8 @@ pub struct Grant {
     pub transfers: Vec<Transfer>,
     /// Few clients have asked for `transfers`, so their previous holder probably needs them next.
     pub is_loan: bool,
+    /// These follow the grant at once, so the client keeps their locks only for the operation that has requested them.
+    pub revocations: Vec<Revocation>,
     /// Directories with several writers, whose time was requested shared and is not locked. The operation
     /// reads it once from `view`, which is then linearizable.
     pub unlocked_times: Vec<InodeNumber>,
@@ -221,7 +225,11 @@ pub enum ServerLockMessage {
         is_open: bool,
     },
     /// Answered by `WriterProbed`.
-    ProbeWriter(WriterProbe),
+    ProbeWriter {
+        probe: WriterProbe,
+        /// How long after its last change of the directory the client waits for its next one.
+        window: Duration,
+    },
     /// A hint that a further client has looked up this directory, which this client may be writing.
     DirectoryWalked(InodeNumber),
 }

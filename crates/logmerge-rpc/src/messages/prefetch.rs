@@ -42,6 +42,8 @@ pub struct Footprint {
     pub is_recursive: bool,
     /// The same for the children.
     pub lists_children: bool,
+    /// The client has no history of such a miss.
+    pub is_default: bool,
 }
 
 /// The footprints for a required name that turns out to be absent or present. `None` if the client has no history of that

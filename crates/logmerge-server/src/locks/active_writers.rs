@@ -9,7 +9,7 @@ use std::sync::Weak;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber};
-use logmerge_rpc::messages::WriterProbe;
+use logmerge_rpc::messages::{ServerLockMessage, WriterProbe};
 use logmerge_runtime::HashMap;
 
 use super::queue::Waiter;
@@ -19,6 +19,8 @@ const MIN_ACTIVE_WRITERS: usize = 2;
 const MAX_ROUND_PROBES: usize = 32;
 /// The probes of each round of a query.
 const ROUND_PROBE_COUNTS: [usize; 2] = [4, MAX_ROUND_PROBES];
+/// From this many holders on, a probe waits for the whole `writer_window`. Fewer are cheaper to revoke, so it waits less.
+const FULL_WINDOW_HOLDER_COUNT: usize = 200;
 
 type Reader = (ClientId, Weak<Waiter>);
 
@@ -49,7 +51,7 @@ pub(super) struct ActiveWriters {
     requester_ids: HashMap<InodeNumber, VecDeque<ClientId>>,
     queries: HashMap<InodeNumber, WriterQuery>,
     /// To be sent.
-    pub probes: Vec<(ClientId, WriterProbe)>,
+    pub probes: Vec<(ClientId, ServerLockMessage)>,
     /// Requests that no longer wait for a query.
     pub resumed_readers: Vec<Weak<Waiter>>,
 }
@@ -73,7 +75,7 @@ impl ActiveWriters {
         reader: Reader,
         holder_ids: impl Iterator<Item = ClientId>,
     ) -> bool {
-        let holder_ids: Vec<_> = holder_ids.take(MAX_ROUND_PROBES).collect();
+        let holder_ids: Vec<_> = holder_ids.take(FULL_WINDOW_HOLDER_COUNT).collect();
         if holder_ids.len() < MIN_ACTIVE_WRITERS {
             return false;
         }
@@ -134,11 +136,13 @@ impl ActiveWriters {
         query.round_count += 1;
         query.round_deadline = self.now + 2 * self.window;
         query.unanswered_ids.clear();
+        let probe = WriterProbe { directory, query_id: query.id };
+        let window = self.window * query.holder_ids.len() as u32 / FULL_WINDOW_HOLDER_COUNT as u32;
         for id in self.requester_ids.get(&directory).into_iter().flatten().chain(&query.holder_ids) {
             if query.unanswered_ids.len() < probe_count && !query.probed_ids.contains(id) {
                 query.unanswered_ids.push(*id);
                 query.probed_ids.push(*id);
-                self.probes.push((*id, WriterProbe { directory, query_id: query.id }));
+                self.probes.push((*id, ServerLockMessage::ProbeWriter { probe, window }));
             }
         }
         if query.unanswered_ids.is_empty() {

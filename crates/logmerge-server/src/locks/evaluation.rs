@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
-use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, Revocation, ServerLockMessage};
-use smallvec::SmallVec;
+use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
+use logmerge_rpc::messages::{LockMode, LockSpec, Prefetch, Revocation, ServerLockMessage};
 
 use super::grant::GrantBuilder;
 use super::partition::{LockedPartitions, Partition, PartitionSet, PendingRevocation, get_revocation_keys};
@@ -41,7 +40,7 @@ impl UnblockedRequests {
     /// Must follow each change of `partition.active_writers` that can advance a query.
     pub fn flush_writer_queries(&mut self, table: &LockTable, partition: &mut Partition) {
         for (client_id, probe) in partition.active_writers.probes.drain(..) {
-            table.send_message(client_id, ServerLockMessage::ProbeWriter(probe));
+            table.send_message(client_id, probe);
         }
         self.remove_blocker(partition.active_writers.resumed_readers.drain(..));
     }
@@ -103,6 +102,11 @@ impl<'a> Evaluation<'a> {
             request.has_joined_writer_query = true;
             1
         } else {
+            if !request.has_revoked && request.locks.iter().all(|lock| lock.mode == LockMode::Shared) {
+                let locks = request.locks.iter_mut();
+                request.transient_ranges =
+                    locks.filter_map(|lock| self.make_read_transient(client_id, lock)).collect();
+            }
             for lock in &mut request.locks {
                 self.partitions.get_for_range(&lock.required).get_policy(client_id).restrict_prefetch(lock);
             }
@@ -148,15 +152,33 @@ impl<'a> Evaluation<'a> {
         })
     }
 
+    /// Returns the required range of the shared `lock`, and removes its footprint, if it reads the names or the time of a busy
+    /// directory. A client that is known to use the listed files keeps its locks.
+    fn make_read_transient(&mut self, client_id: ClientId, lock: &mut LockSpec) -> Option<KeyRange> {
+        let KeyFields { inode: directory, kind, .. } = lock.required.start.parse_fields()?;
+        let is_listing = kind == KeyKind::DirectoryEntry && !lock.required.is_single_name();
+        if !is_listing && get_time_directory(lock).is_none() {
+            return None;
+        }
+        let (partition, now) = (self.partitions.get_for_range(&lock.required), self.table.get_time());
+        let writer_count = partition.list_conflicting_holders(client_id, lock).len();
+        let is_contended = partition.contention.is_contended(directory);
+        partition.busy_directories.record_writers(directory, writer_count, is_contended, now);
+        let footprint = lock.prefetch.select_footprint(true);
+        let uses_files = is_listing && footprint.siblings.is_some() && !footprint.is_default;
+        let is_transient = !uses_files && partition.busy_directories.is_read_transient(directory, now);
+        partition.busy_directories.record_read(directory, now);
+        is_transient.then(|| {
+            (lock.desired, lock.prefetch) = (lock.required.clone(), Prefetch::default());
+            lock.required.clone()
+        })
+    }
+
     /// Makes `waiter` depend on a revocation from each conflicting holder and, if it `asks_for_offers`, on an optional one
     /// from each holder that conflicts only with the footprint of `lock`. Returns their number.
     fn revoke_conflicts(&mut self, waiter: &Arc<Waiter>, lock: &LockSpec, asks_for_offers: bool) -> usize {
         let (client_id, partition) = (waiter.stream.client_id, self.partitions.get_for_range(&lock.required));
-        let mut holder_ids: SmallVec<[ClientId; 4]> = (partition.holders.iter_overlapping(&lock.required))
-            .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode))
-            .collect();
-        holder_ids.sort_unstable();
-        holder_ids.dedup();
+        let mut holder_ids = partition.list_conflicting_holders(client_id, lock);
         let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
         let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
         let conflict_count = holder_ids.len();
@@ -181,7 +203,6 @@ impl<'a> Evaluation<'a> {
                 pending.is_background &= waiter.is_background;
                 continue;
             }
-            let revocation_id = partition.allocate_revocation_id();
             let LockSpec { required, desired, prefetch, .. } = lock.clone();
             let pending = PendingRevocation {
                 required: required.clone(),
@@ -192,7 +213,7 @@ impl<'a> Evaluation<'a> {
                 is_awaited: is_optional,
                 is_background: waiter.is_background,
             };
-            partition.revocations.insert((holder_id, revocation_id), Box::new(pending));
+            let revocation_id = partition.add_revocation(holder_id, pending);
             let revocation = Revocation { revocation_id, required, desired, retained, requester, prefetch };
             self.table.send_message(holder_id, ServerLockMessage::Revoke(revocation));
         }

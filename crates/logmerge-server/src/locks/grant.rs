@@ -3,18 +3,19 @@
 //! A grant has the locks that holders have offered, the requested ones, and the free ones that their footprints lead to.
 //! Each comes with its cached items, or else with a view.
 
+use std::sync::Weak;
 use std::sync::atomic::Ordering;
 
 use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    Footprint, Grant, ItemRange, Likelihood, LockMode, LockSpec, MAX_TRANSFER_BYTES, PrefetchSource,
-    ServerLockMessage, Ticket, Transfer,
+    Footprint, Grant, ItemRange, Likelihood, LockMode, LockSpec, MAX_TRANSFER_BYTES, Prefetch,
+    PrefetchSource, Revocation, ServerLockMessage, Ticket, Transfer,
 };
 use smallvec::SmallVec;
 
 use super::evaluation::get_time_directory;
-use super::partition::{LockedPartitions, get_revocation_keys};
-use super::queue::PendingRequest;
+use super::partition::{LockedPartitions, PendingRevocation, get_revocation_keys};
+use super::queue::{Dependents, PendingRequest};
 use super::stream::LockStream;
 use super::table::LockTable;
 
@@ -56,7 +57,8 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
 
     /// No other client holds a lock that conflicts with `request`.
     pub fn grant_request(mut self, ticket: Ticket, request: PendingRequest) {
-        let PendingRequest { request_id, mut locks, unlocked_times, offered_locks, .. } = request;
+        let PendingRequest { request_id, mut locks, unlocked_times, offered_locks, transient_ranges, .. } =
+            request;
         let client_id = self.stream.client_id;
         (self.grant.request_id, self.grant.ticket) = (request_id, ticket);
         self.grant.unlocked_times = unlocked_times;
@@ -72,7 +74,36 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
             self.is_recursive |= lock.prefetch.select_footprint(true).has_listing();
             self.add_requested_lock(lock, &offered_locks);
         }
+        for range in transient_ranges {
+            self.add_revocation(range);
+        }
         self.send_with_offers(&offered_locks);
+    }
+
+    /// Revokes `required` with this grant. No request waits for the answer.
+    fn add_revocation(&mut self, required: KeyRange) {
+        let is_time = required.start.kind() == Some(KeyKind::DirectoryTime);
+        let retained = is_time.then_some(LockMode::ConcurrentWrite);
+        let pending = PendingRevocation {
+            required: required.clone(),
+            retained,
+            requester: Weak::new(),
+            sent_at: self.table.get_time(),
+            dependents: Dependents::new(),
+            is_awaited: false,
+            is_background: true,
+        };
+        self.grant.revocations.push(Revocation {
+            revocation_id: self
+                .partitions
+                .get_for_range(&required)
+                .add_revocation(self.stream.client_id, pending),
+            desired: required.clone(),
+            required,
+            retained,
+            requester: None,
+            prefetch: Prefetch::default(),
+        });
     }
 
     /// Lends the free ones of `offered_locks` without a request.
@@ -135,6 +166,7 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         if is_upgraded && footprint.changes_name && required.is_single_name() {
             // This lookup is its writer's only request.
             partition.contention.record_write_request(inode, client_id, self.table.get_time());
+            partition.busy_directories.record_write_request(inode);
         }
         let entry =
             required.is_single_name().then(|| partition.item_cache.get_entry(&required.start)?).flatten();

@@ -2,6 +2,7 @@
 
 mod active_writers;
 mod advisory;
+mod busy_directories;
 mod contention;
 mod evaluation;
 mod fenced_locks;

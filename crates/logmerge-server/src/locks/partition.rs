@@ -7,12 +7,13 @@ use std::sync::Weak;
 use std::time::{Duration, Instant};
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange};
-use logmerge_rpc::messages::{LockMode, ShardKeys};
+use logmerge_rpc::messages::{LockMode, LockSpec, ShardKeys};
 use logmerge_runtime::{Counter, Metrics, Settings};
 use parking_lot::{Mutex, MutexGuard};
 use smallvec::SmallVec;
 
 use super::active_writers::ActiveWriters;
+use super::busy_directories::BusyDirectories;
 use super::contention::Contention;
 use super::holders::Holders;
 use super::item_cache::ItemCache;
@@ -92,6 +93,7 @@ pub(super) struct Partition {
     pub queue: WaitQueue,
     pub contention: Contention,
     pub active_writers: ActiveWriters,
+    pub busy_directories: BusyDirectories,
     /// By holder and revocation id.
     pub revocations: BTreeMap<(ClientId, u64), Box<PendingRevocation>>,
     /// Equals the partition's index modulo `PARTITION_COUNT`.
@@ -104,14 +106,26 @@ pub(super) fn get_revocation_keys(holder_id: ClientId) -> std::ops::RangeInclusi
 }
 
 impl Partition {
-    pub fn allocate_revocation_id(&mut self) -> u64 {
+    /// Returns the id of the revocation.
+    pub fn add_revocation(&mut self, holder_id: ClientId, pending: PendingRevocation) -> u64 {
         self.last_revocation_id += PARTITION_COUNT as u64;
+        self.revocations.insert((holder_id, self.last_revocation_id), Box::new(pending));
         self.last_revocation_id
     }
 
+    /// The clients other than `client_id` that hold a lock which conflicts with `lock`, in ascending order.
+    pub fn list_conflicting_holders(&self, client_id: ClientId, lock: &LockSpec) -> SmallVec<[ClientId; 4]> {
+        let mut holder_ids: SmallVec<_> = (self.holders.iter_overlapping(&lock.required))
+            .flat_map(|(_, holders)| holders.iter_conflicts(client_id, lock.mode))
+            .collect();
+        holder_ids.sort_unstable();
+        holder_ids.dedup();
+        holder_ids
+    }
+
     pub fn get_policy(&self, client_id: ClientId) -> GrantPolicy<'_> {
-        let Self { holders, queue, contention, item_cache, .. } = self;
-        GrantPolicy { client_id, holders, queue, contention, item_cache }
+        let Self { holders, queue, contention, busy_directories, item_cache, .. } = self;
+        GrantPolicy { client_id, holders, queue, contention, busy_directories, item_cache }
     }
 }
 
@@ -133,6 +147,7 @@ impl Partitions {
             queue: WaitQueue::default(),
             contention: Contention::new(timeouts.contention_window),
             active_writers: ActiveWriters::new(timeouts.writer_window, now),
+            busy_directories: BusyDirectories::new(&timeouts),
             revocations: BTreeMap::new(),
             last_revocation_id: index as u64,
         };

@@ -4,6 +4,7 @@ use logmerge_format::{ClientId, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{Footprint, Likelihood, LockMode, LockSpec};
 use smallvec::SmallVec;
 
+use super::busy_directories::BusyDirectories;
 use super::contention::Contention;
 use super::holders::Holders;
 use super::item_cache::ItemCache;
@@ -22,6 +23,7 @@ pub(super) struct GrantPolicy<'a> {
     pub holders: &'a Holders,
     pub queue: &'a WaitQueue,
     pub contention: &'a Contention,
+    pub busy_directories: &'a BusyDirectories,
     pub item_cache: &'a ItemCache,
 }
 
@@ -143,11 +145,11 @@ impl GrantPolicy<'_> {
     }
 
     /// Whether `range` may be granted unasked. A directory with several writers is locked name by name, except for a
-    /// client that `is_listing` it while it is not contended.
+    /// client that `is_listing` it while it is not contended, or while its writers pause.
     pub fn permits_range(&self, range: &KeyRange, is_listing: bool) -> bool {
         range.start.parse_fields().is_none_or(|KeyFields { inode, .. }| {
             let is_shared = match is_listing {
-                true => self.contention.is_contended(inode),
+                true => self.contention.is_contended(inode) && !self.busy_directories.is_paused(inode),
                 false => self.contention.has_several_writers(inode),
             };
             !is_shared

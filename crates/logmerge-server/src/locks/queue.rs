@@ -54,6 +54,8 @@ pub(super) struct PendingRequest {
     pub has_revoked: bool,
     /// A request waits for at most one query of a directory's writers.
     pub has_joined_writer_query: bool,
+    /// The required ranges that the grant revokes again. See `busy_directories.rs`.
+    pub transient_ranges: Vec<KeyRange>,
 }
 
 /// A request and an index into its locks.

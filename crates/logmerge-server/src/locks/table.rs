@@ -190,12 +190,13 @@ impl LockTable {
 
     fn record_directory_request(&self, partition: &mut Partition, client_id: ClientId, lock: &LockSpec) {
         let Some(KeyFields { inode, kind, .. }) = lock.required.start.parse_fields() else { return };
-        let Partition { contention, active_writers, .. } = partition;
+        let Partition { contention, active_writers, busy_directories, .. } = partition;
         match (kind, lock.mode) {
             // A writer that already holds the directory's time requests only the name.
             (KeyKind::DirectoryTime, LockMode::ConcurrentWrite)
             | (KeyKind::DirectoryEntry, LockMode::Exclusive) => {
                 contention.record_write_request(inode, client_id, self.get_time());
+                busy_directories.record_write_request(inode);
                 if contention.is_contended(inode) {
                     active_writers.record_name_request(inode, client_id);
                 }
@@ -399,6 +400,7 @@ impl LockTable {
             let mut evaluation = Evaluation::start(self, PartitionSet::for_index(index));
             let partition = evaluation.partitions.get_for_index(index);
             partition.contention.remove_expired(now);
+            partition.busy_directories.remove_expired(now);
             partition
                 .active_writers
                 .advance_time(now, |directory| partition.contention.is_contended(directory));

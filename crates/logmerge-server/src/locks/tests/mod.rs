@@ -103,7 +103,7 @@ fn take_events(table: &mut TestTable) -> Events {
                 ServerShardMessage::Lock(ServerLockMessage::Grant(grant)) => {
                     events.grants.push((client, grant))
                 }
-                ServerShardMessage::Lock(ServerLockMessage::ProbeWriter(probe)) => {
+                ServerShardMessage::Lock(ServerLockMessage::ProbeWriter { probe, .. }) => {
                     events.probed_clients.push((client, probe))
                 }
                 ServerShardMessage::Lock(ServerLockMessage::Revoke(revocation)) => {

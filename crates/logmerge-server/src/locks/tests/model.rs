@@ -237,7 +237,11 @@ impl Client<'_> {
 
     fn receive_message(&mut self) {
         match self.stream.receiver.try_recv() {
-            Ok(ServerShardMessage::Lock(ServerLockMessage::Grant(grant))) => self.apply_grant(*grant),
+            Ok(ServerShardMessage::Lock(ServerLockMessage::Grant(mut grant))) => {
+                let revocations = std::mem::take(&mut grant.revocations);
+                self.apply_grant(*grant);
+                revocations.into_iter().for_each(|revocation| self.answer_revocation(revocation));
+            }
             Ok(ServerShardMessage::Lock(ServerLockMessage::Revoke(revocation))) => {
                 self.answer_revocation(revocation)
             }

@@ -1,0 +1,161 @@
+//! The lock requests and the time of calls on what another client has just changed.
+//!
+//! The caller has made the same call before, so it has learned what follows its lookup.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+
+use crate::harness::Harness;
+use crate::mount::Mount;
+
+const REPETITION_COUNT: usize = 24;
+/// The last this many repetitions are checked.
+const CHECKED_COUNT: usize = 8;
+
+/// Each call, its most lock requests, and its longest time in milliseconds.
+const CALL_LIMITS: [(&str, u64, u128); 9] = [
+    ("stat of a directory", 1, 24),
+    ("readdir", 1, 24),
+    ("rm -r", 2, 24),
+    ("rename of a directory", 2, 24),
+    ("link", 1, 14),
+    ("append", 1, 14),
+    ("rename over a file", 1, 14),
+    ("stat in a new directory", 1, 14),
+    ("stat in a known directory", 1, 14),
+];
+
+/// Runs `call`, and returns the lock requests of `caller` and the time.
+async fn measure_call<T>(caller: &Mount, call: impl Future<Output = T>) -> (u64, u128) {
+    let (initial_count, start_time) = (caller.read_counter("client_lock_requests"), Instant::now());
+    Box::pin(call).await;
+    (caller.read_counter("client_lock_requests") - initial_count, start_time.elapsed().as_millis())
+}
+
+/// Prepares and measures one call in `root`.
+async fn run_repetition(harness: &Harness, call: &str, root: &str, index: usize) -> (u64, u128) {
+    let [creator, caller] = [0, 3].map(|index| harness.get_mount(index));
+    let (rotating_caller, path) = (harness.get_mount(index % 2), &format!("{root}/N{index}"));
+    let (file, shared_file) = (&format!("{path}/output"), &format!("{root}/log"));
+    match call {
+        "stat of a directory" | "readdir" => {
+            for writer_index in 0..3 {
+                harness.get_mount(writer_index).write_file(&format!("{path}-{writer_index}"), 100).await;
+            }
+            match call {
+                "readdir" => measure_call(caller, caller.list_directory(root)).await,
+                _ => measure_call(caller, caller.get_attributes(root)).await,
+            }
+        }
+        "rm -r" => {
+            creator.create_directory(path).await;
+            for file_index in 0..4 {
+                creator.write_file(&format!("{file}.{file_index}"), 100).await;
+                harness.get_mount(1).check_file(&format!("{file}.{file_index}"), 100).await;
+            }
+            let remove_tree = async {
+                caller.get_attributes(path).await;
+                caller.remove_tree(path).await
+            };
+            measure_call(caller, remove_tree).await
+        }
+        "rename of a directory" => {
+            creator.create_directory(path).await;
+            caller.write_file(file, 100).await;
+            creator.check_file(file, 100).await;
+            measure_call(creator, creator.rename_file(path, &format!("node-0/work/N{index}"))).await
+        }
+        "link" => {
+            let new_path = format!("node-{}/work/L{index}", index % 2);
+            measure_call(rotating_caller, rotating_caller.create_link(shared_file, &new_path)).await
+        }
+        "append" => {
+            let append =
+                async { rotating_caller.open_file(shared_file).await.append(b"line").await.unwrap() };
+            measure_call(rotating_caller, append).await
+        }
+        "rename over a file" => {
+            let temporary_path = format!("{path}.tmp");
+            creator.write_file(path, 100).await;
+            caller.write_file(&temporary_path, 100).await;
+            measure_call(caller, caller.rename_file(&temporary_path, path)).await
+        }
+        "stat in a new directory" => {
+            creator.create_directory(path).await;
+            creator.write_file(file, 100).await;
+            measure_call(caller, caller.get_attributes(file)).await
+        }
+        "stat in a known directory" => {
+            creator.write_file(path, 100).await;
+            measure_call(caller, caller.get_attributes(path)).await
+        }
+        _ => panic!("unknown call (call={call})"),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hand_offs_stay_within_their_lock_requests() {
+    let mut exceeded = Vec::new();
+    for (call, request_limit, time_limit_millis) in CALL_LIMITS {
+        let harness = &Harness::start(["root".to_owned()]).await;
+        harness.cluster.set_merge_paused(true).await;
+        harness.get_mount(0).write_file("root/log", 100).await;
+        let mut costs = Vec::new();
+        for index in 0..REPETITION_COUNT {
+            costs.push(Box::pin(run_repetition(harness, call, "root", index)).await);
+            sleep(Duration::from_millis(20)).await;
+        }
+        println!("{call}: (request_count, millis)={costs:?}");
+        let is_exceeded =
+            |&(request_count, millis)| request_count > request_limit || millis > time_limit_millis;
+        exceeded.extend(costs.iter().rev().take(CHECKED_COUNT).any(is_exceeded).then_some(call));
+    }
+    assert!(exceeded.is_empty(), "calls are over their limits (calls={exceeded:?})");
+}
+
+/// A revocation is what a silent lister would leave unanswered.
+#[tokio::test(start_paused = true)]
+async fn lister_of_a_busy_directory_keeps_no_lock_that_writers_need() {
+    let harness = &Harness::start(["shared".to_owned()]).await;
+    let (lister, mut paths) = (harness.get_mount(4), Vec::new());
+    for round in 0..6 {
+        let initial_count = lister.read_counter("client_revocations");
+        for index in 0..300 {
+            paths.push(format!("shared/{round}-{index:03}"));
+            harness.get_mount(1 + index % 3).write_file(paths.last().unwrap(), 100).await;
+        }
+        harness.get_mount(1).remove_entry(&paths.remove(0), false).await;
+        assert_eq!(lister.read_counter("client_revocations"), initial_count, "round={round}");
+        // The calls of `ls`.
+        lister.get_attributes("shared").await;
+        lister.get_attributes("shared").await;
+        assert_eq!(lister.list_directory("shared").await, paths);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn repeated_listings_of_a_directory_that_was_busy_become_local() {
+    let harness = &Harness::start(["shared".to_owned()]).await;
+    for index in 0..60 {
+        harness.get_mount(1 + index % 3).write_file(&format!("shared/{index}"), 100).await;
+    }
+    let (lister, mut request_count) = (harness.get_mount(0), 0);
+    for _ in 0..100 {
+        request_count += measure_call(lister, lister.list_directory("shared")).await.0;
+    }
+    assert!(request_count <= 5, "request_count={request_count}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn prefetch_of_many_inodes_takes_few_requests() {
+    let harness = &Harness::start([]).await;
+    let (creator, reader) = (&harness.get_mount(0).file_system, harness.get_mount(1));
+    let (directory, mut inodes) = (creator.resolve_path("node-0/work").await.unwrap(), Vec::new());
+    for index in 0..5000 {
+        inodes.push(creator.create(directory, format!("{index}"), 0o644).await.unwrap().1.inode);
+    }
+    let prefetch = async { reader.file_system.prefetch_attributes(&inodes).await.unwrap() };
+    let (request_count, _) = measure_call(reader, prefetch).await;
+    assert!(request_count <= 5, "request_count={request_count}");
+}
