@@ -75,6 +75,8 @@ pub(crate) struct OperationContext {
     /// The credit that a revocation leaves to the operation.
     pub reserved_credit: Credit,
     pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
+    /// One of `unlocked_times` may omit other clients' uncommitted changes.
+    pub has_inexact_time: bool,
     pub confirmed_open_inodes: Vec<InodeNumber>,
 }
 

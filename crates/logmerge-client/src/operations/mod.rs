@@ -187,8 +187,9 @@ impl Operation<'_> {
         directory: InodeNumber,
     ) -> Result<Option<DirectoryTimeValue>, Blocked> {
         let time = self.read_directory_time(&Key::for_directory_time(directory), LockMode::Shared)?;
-        let has_several_writers =
-            self.context.as_ref().is_some_and(|context| context.unlocked_times.contains_key(&directory));
+        let has_several_writers = self.context.as_ref().is_some_and(|context| {
+            context.has_inexact_time && context.unlocked_times.contains_key(&directory)
+        });
         if !has_several_writers {
             self.trace.add_directory_time(directory, time);
         }

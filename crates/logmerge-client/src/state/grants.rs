@@ -135,6 +135,7 @@ impl State {
                 }
             }
             for directory in grant.unlocked_times {
+                context.has_inexact_time |= !grant.is_time_exact;
                 context
                     .locks
                     .remove(&(KeyRange::for_kind(directory, KeyKind::DirectoryTime), LockMode::Shared));

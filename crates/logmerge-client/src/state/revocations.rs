@@ -111,10 +111,10 @@ impl State {
     }
 
     fn answer_transient_revocation(&mut self, pending: &PendingRevocation) {
-        let Revocation { revocation_id, ref required, retained, .. } = pending.revocation;
+        let Revocation { revocation_id, ref required, .. } = pending.revocation;
         let held = self.locks.held().iter_held(required);
-        let released = held.filter(|(_, mode)| *mode == LockMode::Shared || retained.is_some());
-        let ranges = released.map(|(range, _)| (range, retained)).collect();
+        let ranges =
+            held.filter(|(_, mode)| *mode == LockMode::Shared).map(|(range, _)| (range, None)).collect();
         let release = Release { revocation_id: Some(revocation_id), ranges, ..Release::default() };
         self.release_locks(Some(pending.shard_id), release);
     }

@@ -98,6 +98,44 @@ async fn reads_of_the_time_do_not_disturb_concurrent_writers() {
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn read_of_the_time_that_waits_for_a_slow_writer_delays_no_other_writer() {
+    let (cluster, [reader, slow_writer, writers @ ..]) = start_cluster::<10>().await;
+    cluster.network().set_latency(Duration::from_millis(1)..=Duration::from_millis(1));
+    write_concurrently(&writers, 0..10).await;
+    let expected = create_file(&slow_writer, "slow".into()).await;
+    sleep(Duration::from_millis(150)).await;
+    cluster.network().set_send_delay("client-1", Duration::from_millis(400));
+    let create_files = async {
+        for index in 0..20 {
+            sleep(Duration::from_millis(50)).await;
+            let start_time = tokio::time::Instant::now();
+            create_file(&writers[index % writers.len()], format!("late-{index}")).await;
+            assert!(
+                start_time.elapsed() < Duration::from_millis(20),
+                "index={index}, duration={:?}",
+                start_time.elapsed()
+            );
+        }
+    };
+    assert!(tokio::join!(read_mtime(&reader), create_files).0 >= expected);
+}
+
+/// The new stream replaces the writer's unanswered revocation.
+#[tokio::test(start_paused = true)]
+async fn time_is_exact_although_a_writer_reconnects_during_the_read() {
+    let (cluster, [reader, last_writer, writers @ ..]) = start_cluster::<6>().await;
+    write_concurrently(&writers, 0..2).await;
+    let expected = create_file(&last_writer, "last".into()).await;
+    cluster.network().isolate_host("client-1");
+    let reconnect = async {
+        sleep(Duration::from_millis(600)).await;
+        cluster.network().reset_connections("client-1");
+        cluster.network().heal_partitions();
+    };
+    assert_eq!(tokio::join!(read_mtime(&reader), reconnect).0, expected);
+}
+
 /// A mount that cannot read kernel stacks does this for the permission check of each create.
 #[tokio::test(start_paused = true)]
 async fn writers_that_read_the_time_before_each_create_stay_parallel() {

@@ -121,11 +121,13 @@ pub struct Grant {
     pub transfers: Vec<Transfer>,
     /// Few clients have asked for `transfers`, so their previous holder probably needs them next.
     pub is_loan: bool,
-    /// These follow the grant at once, so the client keeps their locks only for the operation that has requested them.
+    /// These follow the grant at once, so the client keeps their shared locks only for the operation that has requested them.
     pub revocations: Vec<Revocation>,
     /// Directories with several writers, whose time was requested shared and is not locked. The operation
     /// reads it once from `view`, which is then linearizable.
     pub unlocked_times: Vec<InodeNumber>,
+    /// `view` has every change of `unlocked_times` that other clients completed before the request.
+    pub is_time_exact: bool,
     /// Covers `locks` and `unlocked_times`.
     pub view: View,
     /// Inodes in the exclusive `locks` and `transfers` that other clients have reported open.

@@ -1,8 +1,7 @@
 //! Decides which reads of a directory's names or time keep no lock.
 //!
-//! A reader that kept such a lock and then went silent would stop every writer of the directory for a lease. So the grant for a
-//! **busy** directory comes with its own revocation, and the reader releases the lock before its call returns. No choice made here
-//! affects correctness.
+//! A reader that kept such a lock and then went silent would stop every writer of the directory for a lease. So the reads of a
+//! **busy** directory keep none. No choice made here affects correctness.
 
 use std::time::Duration;
 
@@ -11,7 +10,7 @@ use logmerge_runtime::{HashMap, LockTimeouts};
 
 /// A directory is busy if it is contended, or if a read of it has had to revoke this many writers.
 const BUSY_WRITER_COUNT: usize = 3;
-/// A series of reads without a write ends after this many transient grants. `ls` makes three.
+/// In a series of reads without a write, only the first this many keep no lock. `ls` makes three.
 const MAX_TRANSIENT_READS: u32 = 4;
 /// In each partition.
 const MAX_BUSY_DIRECTORIES: usize = 1 << 14;
@@ -39,14 +38,14 @@ impl BusyDirectories {
         }
     }
 
-    /// Call it first for each read. `writer_count` is the number of clients that it must revoke.
-    pub fn record_writers(
+    /// Returns whether this read of `directory` is to keep no lock. `writer_count` is the number of clients that it must revoke.
+    pub fn record_read(
         &mut self,
         directory: InodeNumber,
         writer_count: usize,
         is_contended: bool,
         now: Duration,
-    ) {
+    ) -> bool {
         let has_writers = writer_count >= BUSY_WRITER_COUNT;
         if (has_writers || is_contended) && self.directories.len() < MAX_BUSY_DIRECTORIES {
             // Contention has its own window, so its entry need only outlast the series of reads.
@@ -54,24 +53,15 @@ impl BusyDirectories {
             let busy = self.directories.entry(directory).or_default();
             busy.expiry_time = busy.expiry_time.max(expiry_time);
         }
+        let Some(busy) = self.directories.get_mut(&directory) else { return false };
+        let is_series = writer_count == 0 && now < busy.last_read_time + self.series_timeout;
+        (busy.read_count, busy.last_read_time) =
+            (if is_series { busy.read_count.saturating_add(1) } else { 1 }, now);
+        busy.read_count <= MAX_TRANSIENT_READS
     }
 
     pub fn record_write_request(&mut self, directory: InodeNumber) {
         self.directories.entry(directory).and_modify(|busy| busy.read_count = 0);
-    }
-
-    /// Whether the next read of `directory` is to keep no lock.
-    pub fn is_read_transient(&self, directory: InodeNumber, now: Duration) -> bool {
-        self.directories.get(&directory).is_some_and(|busy| {
-            busy.read_count < MAX_TRANSIENT_READS || now >= busy.last_read_time + self.series_timeout
-        })
-    }
-
-    pub fn record_read(&mut self, directory: InodeNumber, now: Duration) {
-        if let Some(busy) = self.directories.get_mut(&directory) {
-            let is_series = now < busy.last_read_time + self.series_timeout;
-            (busy.read_count, busy.last_read_time) = (if is_series { busy.read_count + 1 } else { 1 }, now);
-        }
     }
 
     /// Whether `directory` is busy, but no write request has followed its last read.

@@ -7,13 +7,15 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
-use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::{LockMode, LockSpec, Prefetch, Revocation, ServerLockMessage};
+use logmerge_format::{InodeNumber, KeyKind, KeyRange};
+use logmerge_rpc::messages::{LockMode, LockSpec};
 
 use super::grant::GrantBuilder;
-use super::partition::{LockedPartitions, Partition, PartitionSet, PendingRevocation, get_revocation_keys};
+use super::partition::{
+    LockedPartitions, Partition, PartitionSet, PendingRevocation, get_retained_mode, get_revocation_keys,
+};
 use super::policy::MAX_TRANSFERRING_HOLDERS;
-use super::queue::{PendingRequest, Waiter, WaiterId};
+use super::queue::{Dependents, PendingRequest, Waiter, WaiterId};
 use super::table::LockTable;
 
 /// The directory whose time item is the required range of `lock`.
@@ -49,7 +51,7 @@ impl UnblockedRequests {
 /// Ends with [`Self::evaluate_unblocked`].
 #[must_use]
 pub(super) struct Evaluation<'a> {
-    table: &'a LockTable,
+    pub table: &'a LockTable,
     pub partitions: LockedPartitions<'a>,
     pub unblocked: UnblockedRequests,
 }
@@ -77,7 +79,6 @@ impl<'a> Evaluation<'a> {
             self.partitions.get_for_range(&lock.required).queue.remove_lock((waiter.id, lock_index), lock);
         }
         waiter.stream.waiter_count.fetch_sub(1, Ordering::Relaxed);
-        waiter.is_stalled.store(false, Ordering::Relaxed);
         self.evaluate_request(waiter, request);
     }
 
@@ -92,7 +93,9 @@ impl<'a> Evaluation<'a> {
             unlocked_time.is_none()
         });
 
-        let predecessors = request.locks.iter().filter_map(|lock| self.find_predecessor(waiter, lock));
+        waiter.is_passable.store(request.is_unlocked_read, Ordering::Relaxed);
+        let ordered_locks = request.locks.iter().filter(|_| !request.is_unlocked_read);
+        let predecessors = ordered_locks.filter_map(|lock| self.find_predecessor(waiter, lock));
         let blocker_count = if let Some(predecessor) = predecessors.max_by_key(|other| other.id) {
             predecessor.dependents.lock().push(Arc::downgrade(waiter));
             1
@@ -101,12 +104,10 @@ impl<'a> Evaluation<'a> {
         {
             request.has_joined_writer_query = true;
             1
+        } else if request.is_unlocked_read {
+            request.has_joined_writer_query = true;
+            self.advance_flush(waiter, &mut request)
         } else {
-            if !request.has_revoked && request.locks.iter().all(|lock| lock.mode == LockMode::Shared) {
-                let locks = request.locks.iter_mut();
-                request.transient_ranges =
-                    locks.filter_map(|lock| self.make_read_transient(client_id, lock)).collect();
-            }
             for lock in &mut request.locks {
                 self.partitions.get_for_range(&lock.required).get_policy(client_id).restrict_prefetch(lock);
             }
@@ -152,34 +153,12 @@ impl<'a> Evaluation<'a> {
         })
     }
 
-    /// Returns the required range of the shared `lock`, and removes its footprint, if it reads the names or the time of a busy
-    /// directory. A client that is known to use the listed files keeps its locks.
-    fn make_read_transient(&mut self, client_id: ClientId, lock: &mut LockSpec) -> Option<KeyRange> {
-        let KeyFields { inode: directory, kind, .. } = lock.required.start.parse_fields()?;
-        let is_listing = kind == KeyKind::DirectoryEntry && !lock.required.is_single_name();
-        if !is_listing && get_time_directory(lock).is_none() {
-            return None;
-        }
-        let (partition, now) = (self.partitions.get_for_range(&lock.required), self.table.get_time());
-        let writer_count = partition.list_conflicting_holders(client_id, lock).len();
-        let is_contended = partition.contention.is_contended(directory);
-        partition.busy_directories.record_writers(directory, writer_count, is_contended, now);
-        let footprint = lock.prefetch.select_footprint(true);
-        let uses_files = is_listing && footprint.siblings.is_some() && !footprint.is_default;
-        let is_transient = !uses_files && partition.busy_directories.is_read_transient(directory, now);
-        partition.busy_directories.record_read(directory, now);
-        is_transient.then(|| {
-            (lock.desired, lock.prefetch) = (lock.required.clone(), Prefetch::default());
-            lock.required.clone()
-        })
-    }
-
     /// Makes `waiter` depend on a revocation from each conflicting holder and, if it `asks_for_offers`, on an optional one
     /// from each holder that conflicts only with the footprint of `lock`. Returns their number.
     fn revoke_conflicts(&mut self, waiter: &Arc<Waiter>, lock: &LockSpec, asks_for_offers: bool) -> usize {
         let (client_id, partition) = (waiter.stream.client_id, self.partitions.get_for_range(&lock.required));
         let mut holder_ids = partition.list_conflicting_holders(client_id, lock);
-        let retained = (lock.mode != LockMode::Exclusive).then_some(lock.mode);
+        let retained = get_retained_mode(lock);
         let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
         let conflict_count = holder_ids.len();
         let policy = partition.get_policy(client_id);
@@ -203,19 +182,11 @@ impl<'a> Evaluation<'a> {
                 pending.is_background &= waiter.is_background;
                 continue;
             }
-            let LockSpec { required, desired, prefetch, .. } = lock.clone();
-            let pending = PendingRevocation {
-                required: required.clone(),
-                retained,
-                requester: Arc::downgrade(waiter),
-                sent_at: self.table.get_time(),
-                dependents: (!is_optional).then(|| Arc::downgrade(waiter)).into_iter().collect(),
-                is_awaited: is_optional,
-                is_background: waiter.is_background,
-            };
-            let revocation_id = partition.add_revocation(holder_id, pending);
-            let revocation = Revocation { revocation_id, required, desired, retained, requester, prefetch };
-            self.table.send_message(holder_id, ServerLockMessage::Revoke(revocation));
+            let mut pending = PendingRevocation::for_request(waiter, lock, self.table.get_time());
+            if is_optional {
+                (pending.dependents, pending.is_awaited) = (Dependents::new(), true);
+            }
+            self.table.send_revocation(partition, holder_id, pending, lock, requester);
         }
         holder_ids.len()
     }

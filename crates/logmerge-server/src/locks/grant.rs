@@ -57,6 +57,7 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
 
     /// No other client holds a lock that conflicts with `request`.
     pub fn grant_request(mut self, ticket: Ticket, request: PendingRequest) {
+        self.grant.is_time_exact = request.unanswered_flush_count.is_some();
         let PendingRequest { request_id, mut locks, unlocked_times, offered_locks, transient_ranges, .. } =
             request;
         let client_id = self.stream.client_id;
@@ -82,11 +83,9 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
 
     /// Revokes `required` with this grant. No request waits for the answer.
     fn add_revocation(&mut self, required: KeyRange) {
-        let is_time = required.start.kind() == Some(KeyKind::DirectoryTime);
-        let retained = is_time.then_some(LockMode::ConcurrentWrite);
         let pending = PendingRevocation {
             required: required.clone(),
-            retained,
+            retained: None,
             requester: Weak::new(),
             sent_at: self.table.get_time(),
             dependents: Dependents::new(),
@@ -100,7 +99,7 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
                 .add_revocation(self.stream.client_id, pending),
             desired: required.clone(),
             required,
-            retained,
+            retained: None,
             requester: None,
             prefetch: Prefetch::default(),
         });

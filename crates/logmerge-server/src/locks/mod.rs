@@ -3,6 +3,7 @@
 mod active_writers;
 mod advisory;
 mod busy_directories;
+mod busy_reads;
 mod contention;
 mod evaluation;
 mod fenced_locks;

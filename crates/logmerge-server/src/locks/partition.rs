@@ -3,7 +3,7 @@
 //! A thread blocks only on a partition above all that it has locked, so threads cannot deadlock.
 
 use std::collections::BTreeMap;
-use std::sync::Weak;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use logmerge_format::{ClientId, InodeGroup, KeyRange};
@@ -79,7 +79,25 @@ pub(super) struct PendingRevocation {
     pub is_background: bool,
 }
 
+/// The strongest mode that another client may keep when `lock` is granted.
+pub(super) fn get_retained_mode(lock: &LockSpec) -> Option<LockMode> {
+    (lock.mode != LockMode::Exclusive).then_some(lock.mode)
+}
+
 impl PendingRevocation {
+    /// A revocation that `waiter` needs for `lock`.
+    pub fn for_request(waiter: &Arc<Waiter>, lock: &LockSpec, sent_at: Duration) -> Self {
+        Self {
+            required: lock.required.clone(),
+            retained: get_retained_mode(lock),
+            requester: Arc::downgrade(waiter),
+            sent_at,
+            dependents: [Arc::downgrade(waiter)].into_iter().collect(),
+            is_awaited: false,
+            is_background: waiter.is_background,
+        }
+    }
+
     pub fn into_blocked_requests(self) -> impl Iterator<Item = Weak<Waiter>> {
         self.dependents.into_iter().chain(self.is_awaited.then_some(self.requester))
     }

@@ -30,9 +30,9 @@ pub(super) struct Waiter {
     /// Revocations and older requests that must end before this request is evaluated again. A blocker ends only while
     /// one of `partitions` is locked, so never during an evaluation.
     pub blocker_count: AtomicUsize,
-    /// The request waits for an unresponsive holder, so younger requests may pass it. Changes only while all of
-    /// `partitions` are locked.
-    pub is_stalled: AtomicBool,
+    /// Younger requests may pass this one, since it waits for an unresponsive holder or will get no lock. Changes only while
+    /// all of `partitions` are locked.
+    pub is_passable: AtomicBool,
     /// Set by a writer query that permits the unlocked read of this directory's time.
     pub actively_written_directory: std::sync::OnceLock<InodeNumber>,
     /// Younger requests that wait for this one.
@@ -54,8 +54,12 @@ pub(super) struct PendingRequest {
     pub has_revoked: bool,
     /// A request waits for at most one query of a directory's writers.
     pub has_joined_writer_query: bool,
-    /// The required ranges that the grant revokes again. See `busy_directories.rs`.
+    /// The required ranges that the grant revokes again. `busy_reads.rs` describes this field and the next two.
     pub transient_ranges: Vec<KeyRange>,
+    /// The request reads the time of a busy directory.
+    pub is_unlocked_read: bool,
+    /// The revocations of its flush that have no answer. `None` before the flush.
+    pub unanswered_flush_count: Option<usize>,
 }
 
 /// A request and an index into its locks.
@@ -137,7 +141,7 @@ impl WaitQueue {
         entries.filter_map(move |(required, waiter)| {
             (required.overlaps(range)
                 && waiter.stream.client_id != client_id
-                && !waiter.is_stalled.load(Ordering::Relaxed))
+                && !waiter.is_passable.load(Ordering::Relaxed))
             .then_some((waiter, required))
         })
     }

@@ -19,7 +19,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
-    ServerLockMessage, ShardKeys, Ticket, Transfer, WriterProbe,
+    Revocation, ServerLockMessage, ShardKeys, Ticket, Transfer, WriterProbe,
 };
 use logmerge_runtime::{Counter, HashMap, LockTimeouts, Metrics, Settings};
 use parking_lot::{Mutex, RwLock};
@@ -125,6 +125,21 @@ impl LockTable {
         }
     }
 
+    /// `requester` is the client to which the holder may offer transfers.
+    pub(super) fn send_revocation(
+        &self,
+        partition: &mut Partition,
+        holder_id: ClientId,
+        pending: PendingRevocation,
+        lock: &LockSpec,
+        requester: Option<ClientId>,
+    ) {
+        let (LockSpec { required, desired, prefetch, .. }, retained) = (lock.clone(), pending.retained);
+        let revocation_id = partition.add_revocation(holder_id, pending);
+        let revocation = Revocation { revocation_id, required, desired, retained, requester, prefetch };
+        self.send_message(holder_id, ServerLockMessage::Revoke(revocation));
+    }
+
     pub fn list_contended_directories(&self) -> Vec<ContendedDirectory> {
         let mut directories = Vec::new();
         for partition in self.partitions.lock_each() {
@@ -178,13 +193,14 @@ impl LockTable {
             partitions,
             is_background,
             blocker_count: 0.into(),
-            is_stalled: false.into(),
+            is_passable: false.into(),
             actively_written_directory: Default::default(),
             dependents: Default::default(),
             request: Default::default(),
         });
-        evaluation
-            .evaluate_request(&waiter, PendingRequest { request_id, locks, ..PendingRequest::default() });
+        let mut request = PendingRequest { request_id, locks, ..PendingRequest::default() };
+        evaluation.classify_reads(stream.client_id, &mut request);
+        evaluation.evaluate_request(&waiter, request);
         evaluation.evaluate_unblocked();
     }
 
@@ -310,7 +326,8 @@ impl LockTable {
         if let Some(requester) = requester.upgrade() {
             // No thread evaluates the request, since one of its partitions is locked.
             let offers = transfers.iter().map(|transfer| (transfer.range.clone(), transfer.mode));
-            let offered_locks = &mut requester.request.lock().offered_locks;
+            let PendingRequest { offered_locks, unanswered_flush_count, .. } = &mut *requester.request.lock();
+            *unanswered_flush_count = unanswered_flush_count.map(|count| count - 1);
             offered_locks.extend(offers.take(MAX_OFFERED_LOCKS - offered_locks.len()));
         }
         self.cache_contents(partitions, transfers);
@@ -428,9 +445,9 @@ impl LockTable {
                     overdue.extend(pending.dependents.iter().filter_map(|waiter| waiter.upgrade()));
                 }
             }
-            for waiter in overdue.iter().filter(|waiter| !waiter.is_stalled.load(Ordering::Relaxed)) {
+            for waiter in overdue.iter().filter(|waiter| !waiter.is_passable.load(Ordering::Relaxed)) {
                 evaluation.partitions.replace_set(waiter.partitions);
-                waiter.is_stalled.store(true, Ordering::Relaxed);
+                waiter.is_passable.store(true, Ordering::Relaxed);
                 evaluation.unblocked.remove_blocker(std::mem::take(&mut *waiter.dependents.lock()));
             }
             evaluation.evaluate_unblocked();
