@@ -20,7 +20,7 @@ pub(super) enum MissContext {
     Listing { shape: u64, is_repeated: bool },
     /// The `stat` of a directory.
     Time { shape: u64 },
-    /// A read of an inode whose name, if known, was no miss.
+    /// A read of an inode. The `shape` is that of its name, as above.
     Inode { shape: u64 },
 }
 

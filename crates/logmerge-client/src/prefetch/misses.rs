@@ -112,6 +112,8 @@ struct History {
     period_miss_number: u64,
     watches: HashMap<InodeNumber, Watch>,
     found_inodes: VecDeque<FoundInode>,
+    /// The inodes that this period has missed for a read, and has not changed since.
+    missed_inodes: HashMap<InodeNumber, MissContext>,
 }
 
 impl History {
@@ -174,6 +176,11 @@ impl MissHistory {
         (&self.filter[(hash / 64) as usize % FILTER_WORD_COUNT], 1 << (hash % 64))
     }
 
+    fn set_filter_bit(&self, inode: InodeNumber) {
+        let (word, mask) = self.locate_filter_bit(inode);
+        word.fetch_or(mask, Ordering::Relaxed);
+    }
+
     fn may_be_watched(&self, inode: InodeNumber) -> bool {
         let (word, mask) = self.locate_filter_bit(inode);
         word.load(Ordering::Relaxed) & mask != 0
@@ -187,8 +194,7 @@ impl MissHistory {
         if watches.len() >= MAX_WATCHES {
             watches.clear();
         }
-        let (word, mask) = self.locate_filter_bit(inode);
-        word.fetch_or(mask, Ordering::Relaxed);
+        self.set_filter_bit(inode);
         let watch = watches.entry(inode).or_default();
         watch.is_idle = false;
         watch
@@ -202,10 +208,9 @@ impl MissHistory {
         history.period_miss_number = history.first_miss_number + history.misses.len() as u64;
         history.watches.retain(|_, watch| !std::mem::replace(&mut watch.is_idle, true));
         history.found_inodes.clear();
+        history.missed_inodes.clear();
         self.filter.iter_mut().for_each(|word| *word.get_mut() = 0);
-        for (word, mask) in self.history.lock().watches.keys().map(|inode| self.locate_filter_bit(*inode)) {
-            word.fetch_or(mask, Ordering::Relaxed);
-        }
+        self.history.lock().watches.keys().for_each(|inode| self.set_filter_bit(*inode));
     }
 
     pub(super) fn record_name_miss(&self, name: &Key, mode: LockMode) -> Prefetch {
@@ -252,25 +257,28 @@ impl MissHistory {
         compute_name_shape(self.find_inode(inode).name.parse_fields().map_or(&[], |fields| fields.suffix))
     }
 
-    pub(super) fn record_time_miss(&self, directory: InodeNumber) -> Prefetch {
-        let context = MissContext::Time { shape: self.find_name_shape(directory) };
-        self.record_item_miss(Key::for_directory_time(directory), context)
-    }
-
     /// Returns the likelihood that a change follows the read of `inode`.
     pub(super) fn record_inode_miss(&self, inode: InodeNumber) -> Likelihood {
         let context = MissContext::Inode { shape: self.find_name_shape(inode) };
-        self.record_item_miss(Key::for_inode(inode), context).select_footprint(true).change
+        let history = &mut *self.history.lock();
+        let footprint = history.footprints.predict_footprint(context).unwrap_or_default();
+        if history.missed_inodes.len() < MAX_MISSES {
+            history.footprints.count_miss(context);
+            history.missed_inodes.insert(inode, context);
+            self.set_filter_bit(inode);
+        }
+        footprint.change
     }
 
-    fn record_item_miss(&self, key: Key, context: MissContext) -> Prefetch {
-        let (history, inode) = (&mut *self.history.lock(), parse_item_key(&key).inode);
+    pub(super) fn record_time_miss(&self, directory: InodeNumber) -> Prefetch {
+        let context = MissContext::Time { shape: self.find_name_shape(directory) };
+        let history = &mut *self.history.lock();
         let prefetch = Prefetch { absent: None, present: history.footprints.predict_footprint(context) };
-        let number = history.add_miss(Some(key), context, prefetch);
+        let number = history.add_miss(Some(Key::for_directory_time(directory)), context, prefetch);
         if let Some(miss) = history.misses.back_mut() {
             (miss.pending_context, miss.contexts) = (None, history.footprints.count_miss(context));
         }
-        self.watch_inode(&mut history.watches, inode).add_observer(number, true, u32::MAX);
+        self.watch_inode(&mut history.watches, directory).add_observer(number, true, u32::MAX);
         prefetch
     }
 
@@ -345,9 +353,11 @@ impl MissHistory {
                 value.and_then(|value| EntryValue::decode(value).ok()),
             );
         } else if kind == KeyKind::Inode && is_change && self.may_be_watched(inode) {
-            self.history
-                .lock()
-                .count_events(inode, |_, observer, _| select_events([(Event::Change, observer.is_child)]));
+            let history = &mut *self.history.lock();
+            if let Some(context) = history.missed_inodes.remove(&inode) {
+                history.footprints.count_event(context, Event::Change);
+            }
+            history.count_events(inode, |_, observer, _| select_events([(Event::Change, observer.is_child)]));
         }
     }
 
