@@ -49,7 +49,18 @@ A server used to rewrite its identity and snapshot when it started, so one upgra
 A hash of the whole state would take time in proportion to the ledger, and would freeze the layout of the log index. The digest is instead a running hash of every output, combined with 20 counters and the cluster map. A leader logs it each tenth of a lease in
 which a command has applied. The last second of a killed cluster's log is therefore not verified, and neither is a difference that changes no output and no counter.
 
-A replica that disagrees exits. If the leader's own state was wrong, as after a memory error, all servers then refuse that log, and the remedy is a restore. Serving on would spread the wrong state to the stores, which free blocks by it.
+A replica that disagrees exits. Serving on would spread the wrong state to the stores, which free blocks by it.
+
+At first the leader logged only its own digest. If its state was wrong, as after a memory error, every server then refused that log for good, and the remedy was a restore.
+
+| Option | Verdict |
+|---|---|
+| Compare the replicas with each other, and log nothing | A build that replays the log differently on all servers would pass |
+| Log a digest only once a majority has it | One corrupted value between the vote and the log still stops all |
+| **Log each voter's digest; only a majority's value stops a replica** | Chosen. It costs one small request to each follower a second, and 9 bytes for each vote |
+
+With one server down and the other two in disagreement, nothing shows which is right. The leader then ends its term, and none serves until a majority agrees; no server exits, so the third one's return decides it.
+**Limits:** a single server is its own majority. A wrong leader still answers for up to a second, and commands that it derived from its wrong state stay in the log. The tests in `digests.rs` corrupt one server's state in memory.
 
 ## Tests
 

@@ -155,6 +155,10 @@ impl<S: StateMachine> ReplicaState<S> {
         Ok(None)
     }
 
+    pub fn apply_unlogged_command(&self, command: S::Command) {
+        self.applied.write(|applied| applied.state.apply(applied.command_count, command));
+    }
+
     /// Call it after the last of some entries, so that the next entry need not wait for it.
     pub fn apply_deferred_changes(&self) {
         let start_time = Instant::now();
@@ -193,8 +197,8 @@ impl<S: StateMachine> ReplicaState<S> {
         let Some(outputs) = outputs else { return Ok(None) };
         if let Some(divergence) = self.read().state.get_divergence() {
             return Err(io::Error::other(format!(
-                "{divergence}: this server has applied the log differently from the leader that wrote it. If the other \
-                 servers run, empty its data directory. Otherwise run the build that wrote the log"
+                "{divergence}: this server has applied the log differently from a majority of the servers. Restart it. If \
+                 that fails too and the other servers run, empty its data directory. Otherwise run the build that wrote the log"
             )));
         }
         self.publish_index();

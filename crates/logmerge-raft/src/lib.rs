@@ -78,7 +78,7 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// Called after that replay, unless format version 3 is known to have been the first to serve.
     fn mark_version_2_origin(&mut self) {}
 
-    /// Returns the evidence that this state differs from the leader's. The replica then stops, and delivers no more outputs.
+    /// Returns the evidence that this state differs from the majority's. The replica then stops, and delivers no more outputs.
     fn get_divergence(&self) -> Option<&str> {
         None
     }

@@ -249,6 +249,11 @@ impl<S: StateMachine> Replica<S> {
         reader(&self.0.shared.applied.read().state)
     }
 
+    /// For tests: makes this replica's state differ from the log's, as a memory error does.
+    pub fn apply_unlogged_command(&self, command: S::Command) {
+        self.0.shared.applied.apply_unlogged_command(command);
+    }
+
     pub fn get_state_reader(&self) -> StateReader<S> {
         StateReader(self.0.shared.applied.clone())
     }

@@ -1,7 +1,8 @@
-//! Detects a replica that has applied the log differently from the leader.
+//! Detects a replica that has applied the log differently from the majority.
 //!
 //! Every command's output is added to a running hash. `RecordDigest` combines that hash with the state's counters and
-//! totals, and the leader logs its own result in `CheckDigest`. The cost does not grow with the ledger or the backlog.
+//! totals, and the leader logs each voter's result in `CheckDigests`. Only a value that a majority has computed stops a replica,
+//! so one wrong value in the log stops none. The cost does not grow with the ledger or the backlog.
 //!
 //! Digests are stored in the log, so the numbers that are hashed here, and their order, must not change. They exclude what
 //! a build may change without a new command: error texts, the layout of the log index, and the derived capacity.
@@ -18,8 +19,24 @@ pub(crate) struct Digests {
     /// The output and the index of the last `RecordDigest`.
     recorded_digest: u64,
     recorded_index: u64,
-    /// Describes the first failed `CheckDigest`.
+    /// Describes the first failed `CheckDigests`.
     pub mismatch: Option<String>,
+    /// Two voters' digests have differed, and no majority has agreed since.
+    is_disputed: bool,
+}
+
+/// The digests of the voters that have answered, out of `server_count`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DigestVotes {
+    pub server_count: u32,
+    pub digests: Vec<u64>,
+}
+
+impl DigestVotes {
+    pub fn find_majority(&self) -> Option<u64> {
+        let count_votes = |digest: u64| self.digests.iter().filter(|other| **other == digest).count();
+        self.digests.iter().copied().find(|digest| count_votes(*digest) > self.server_count as usize / 2)
+    }
 }
 
 fn extend_hash(hash: u64, numbers: impl IntoIterator<Item = u64>) -> u64 {
@@ -56,7 +73,12 @@ impl Digests {
         self.output_hash = extend_hash(self.output_hash, summarize_output(output));
     }
 
-    pub fn check_digest(&mut self, raft_index: u64, expected: u64) {
+    pub fn check_votes(&mut self, raft_index: u64, votes: &DigestVotes) {
+        let Some(expected) = votes.find_majority() else {
+            self.is_disputed |= votes.digests.windows(2).any(|pair| pair[0] != pair[1]);
+            return;
+        };
+        self.is_disputed = false;
         let actual = self.recorded_digest;
         if actual != expected {
             self.mismatch.get_or_insert_with(|| {
@@ -67,9 +89,19 @@ impl Digests {
 }
 
 impl ClusterState {
-    /// Whether a command other than its `CheckDigest` has followed the last `RecordDigest`.
+    /// Whether a command other than its `CheckDigests` has followed the last `RecordDigest`.
     pub fn needs_digest(&self) -> bool {
         self.applied_index > self.digests.recorded_index + 1
+    }
+
+    /// Returns the index and the output of the last `RecordDigest`.
+    pub fn get_recorded_digest(&self) -> (u64, u64) {
+        (self.digests.recorded_index, self.digests.recorded_digest)
+    }
+
+    /// Whether the voters' states are known to differ, and no majority has agreed on one.
+    pub fn is_digest_disputed(&self) -> bool {
+        self.digests.is_disputed
     }
 
     pub(crate) fn record_digest(&mut self) -> u64 {

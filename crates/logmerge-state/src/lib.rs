@@ -7,7 +7,7 @@
 //! 3. Every server logs the events of each command that it applies, also when it replays its log after a
 //!    restart. `raft_index` identifies the repeats.
 //! 4. No outcome depends on a build's policy. [`Limits`] and the first placement arrive in commands, and a fix that changes
-//!    what a command does is a new command. A replica whose [digest](digest) differs from the leader's stops.
+//!    what a command does is a new command. A replica whose [digest](digest) differs from the majority's stops.
 
 mod clients;
 mod digest;
@@ -42,6 +42,7 @@ use logmerge_rpc::messages::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::digest::DigestVotes;
 pub use self::feed::{EntryChanges, FeedFilter, FeedUpdate, IndexPage, PageRequest, ShardServerState};
 pub use self::host_state::{HostState, Registrations};
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
@@ -141,8 +142,8 @@ pub enum Command {
     SetLimits(Limits),
     /// Output: `Digest`.
     RecordDigest,
-    /// Stops the replica unless its last `RecordDigest` had this output. Output: `Done`.
-    CheckDigest(u64),
+    /// Stops the replica if a majority of the voters had another output of the last `RecordDigest`. Output: `Done`.
+    CheckDigests(DigestVotes),
     /// Makes the client's past or future fence a [`FenceRecord::Evicted`]. Output: `Done`.
     EvictClient(ClientId),
     /// `EvictClient`, for every client so far. Output: `Done`.
@@ -338,7 +339,7 @@ impl ClusterState {
             }
             Command::SetLimits(limits) => self.limits = limits,
             Command::RecordDigest => return Ok(Output::Digest(self.record_digest())),
-            Command::CheckDigest(digest) => self.digests.check_digest(self.applied_index, digest),
+            Command::CheckDigests(votes) => self.digests.check_votes(self.applied_index, &votes),
             Command::EvictClient(client_id) => self.evict_client(client_id),
             Command::EvictAllClients => self.evict_all_clients(),
             Command::LockHistory(command) => self.lock_history.apply_command(self.applied_index, command),

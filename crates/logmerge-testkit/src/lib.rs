@@ -414,6 +414,14 @@ impl TestCluster {
         drop(replica.wait_for_leadership().await.propose(command));
     }
 
+    /// Changes the state in the memory of one running server.
+    pub fn corrupt_server_state(&self, node: NodeId) {
+        match &self.processes.lock()[&node].0 {
+            Process::Server(server) => server.replica().apply_unlogged_command(Command::AllocateInodeGroup),
+            _ => panic!("node is not a server (node={node:?})"),
+        }
+    }
+
     /// Returns the error at which a running server's process would have exited, if there was one.
     pub fn find_server_failure(&self, node: NodeId) -> Option<ServerFailure> {
         match self.processes.lock().get(&node) {

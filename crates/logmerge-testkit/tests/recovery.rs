@@ -346,7 +346,8 @@ async fn servers_whose_replay_disagrees_with_a_logged_digest_do_not_serve() {
     sleep(LEASE / 5).await;
     assert!(!cluster.get_leader_state().await.needs_digest());
 
-    cluster.propose_command(logmerge_server::Command::CheckDigest(0)).await;
+    let votes = logmerge_state::DigestVotes { server_count: 3, digests: vec![0; 2] };
+    cluster.propose_command(logmerge_server::Command::CheckDigests(votes)).await;
     for _ in 0..2 {
         assert_no_leader(&cluster).await;
         let failure = SERVERS.into_iter().find_map(|node| cluster.find_server_failure(node)).unwrap();

@@ -97,6 +97,8 @@ pub enum ServerRequest {
     GetUpgradeStatus,
     /// Administrators. Answered by `Done` once the cluster has this version, and rejected unless every node supports it.
     FinalizeUpgrade(Version),
+    /// The leader. Any voter answers it, by `Digest`.
+    GetDigest { raft_index: u64 },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,6 +142,8 @@ pub enum ServerResponse {
     },
     NodeAccepted {},
     UpgradeStatus(UpgradeStatus),
+    /// `None` if the server has not applied that index in time, or has recorded a later digest.
+    Digest(Option<u64>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

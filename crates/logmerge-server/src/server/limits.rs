@@ -1,9 +1,7 @@
-//! What the leader logs so that a replay has the same outcomes as the first application: the limits, and digests.
-
-use std::time::Duration;
+//! The limits that the leader logs, so that a replay has the same outcomes as the first application.
 
 use logmerge_raft::{Leadership, NotLeader};
-use logmerge_state::{ClusterState, Command, CutLimit, Limits, Output};
+use logmerge_state::{ClusterState, Command, CutLimit, Limits};
 
 use crate::session::compute_cut_limit;
 
@@ -30,19 +28,4 @@ pub(super) async fn update_limits(leadership: &Leadership<ClusterState>) -> Resu
         leadership.propose(Command::SetLimits(limits)).await?;
     }
     Ok(())
-}
-
-/// Logs a digest of the state after each `interval` in which a command has applied.
-pub(super) async fn log_digests(
-    leadership: &Leadership<ClusterState>,
-    interval: Duration,
-) -> Result<(), NotLeader> {
-    loop {
-        tokio::time::sleep(interval).await;
-        if leadership.read_async(ClusterState::needs_digest).await {
-            let output = leadership.propose(Command::RecordDigest).await?;
-            let Output::Digest(digest) = output else { unreachable!("RecordDigest returned {output:?}") };
-            leadership.propose(Command::CheckDigest(digest)).await?;
-        }
-    }
 }

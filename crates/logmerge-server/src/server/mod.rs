@@ -2,6 +2,7 @@
 
 mod block_verification;
 mod context;
+mod digests;
 mod health;
 mod host_state_reader;
 mod leader;
@@ -36,6 +37,7 @@ use tokio::sync::Notify;
 use tokio::task::{JoinError, JoinSet};
 
 pub(crate) use self::context::ServerContext;
+use self::digests::DigestLogger;
 pub(crate) use self::host_state_reader::HostStateReader;
 use self::leader::Leader;
 use self::relay::RelayThread;
@@ -46,8 +48,6 @@ pub(crate) use self::witnesses::Witnesses;
 use crate::shards::{FeedSource, ShardHost};
 use crate::{ClusterState, Command};
 
-/// A replay is verified up to the last digest: all but the last second of the log, at the default lease.
-const DIGESTS_PER_LEASE: u32 = 10;
 /// Of one connection.
 const MAX_CONCURRENT_REQUESTS: usize = 256;
 /// Covers the default lease, and is far below the time after which a service manager kills the process.
@@ -263,6 +263,8 @@ impl Node {
         leadership: &Leadership<ClusterState>,
         disk: Arc<dyn Disk>,
     ) -> Result<(), NotLeader> {
+        let digest_logger = DigestLogger::new(&self.transport, leadership, self.server_index);
+        digest_logger.resolve_dispute().await?;
         leader::initialize_map(&self.transport, leadership).await?;
         let witnesses = Arc::new(Witnesses::new(self.transport.clone(), leadership.clone()));
         *self.witnesses.write() = Arc::downgrade(&witnesses);
@@ -279,7 +281,7 @@ impl Node {
             self.leader_started.notify_waiters();
             futures::try_join!(
                 leader.sweep_log_index(),
-                limits::log_digests(leadership, leader.lease() / DIGESTS_PER_LEASE),
+                digest_logger.log_digests(),
                 leader.roster.monitor_members(),
                 leader.shards.maintain_map(),
                 leader.repair_placement(),

@@ -9,6 +9,7 @@ use logmerge_rpc::Role;
 use logmerge_rpc::messages::{NodeKind, ServerError, ServerRequest, ServerResponse, WitnessRecord};
 use logmerge_state::{ClusterState, Command, MergeCommand, Output, StoreSpec};
 
+use super::digests::wait_for_digest;
 use super::limits::update_limits;
 use super::slow_leader::measure_quorum_round_trip;
 use super::store_probe::probe_stores;
@@ -24,9 +25,12 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         RegisterStore { .. } | ReportStore(_) | ExchangePosition { .. } => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin, Role::Server],
-        ProbeStores | Ping | MeasureQuorumRoundTrip | ProbeServer(_) | RegisterShardServer { .. } => {
-            &[Role::Server]
-        }
+        GetDigest { .. }
+        | ProbeStores
+        | Ping
+        | MeasureQuorumRoundTrip
+        | ProbeServer(_)
+        | RegisterShardServer { .. } => &[Role::Server],
         ReportNode(report) => match report.node.kind {
             NodeKind::Server | NodeKind::ShardServer => &[Role::Server],
             NodeKind::Store => &[Role::Store],
@@ -106,6 +110,12 @@ impl Node {
             }
             (ServerRequest::GetRotationState, _) => {
                 Ok(ServerResponse::RotationState(self.transport.get_rotation_state()))
+            }
+            (ServerRequest::GetDigest { raft_index }, _) => {
+                let max_wait = self.transport.environment().settings.lease / 4;
+                Ok(ServerResponse::Digest(
+                    wait_for_digest(&self.replica.get_state_reader(), raft_index, max_wait).await,
+                ))
             }
             (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
             (ServerRequest::MeasureQuorumRoundTrip, _) => Ok(ServerResponse::QuorumRoundTrip(
@@ -293,6 +303,7 @@ impl Leader {
             | ServerRequest::ExchangePosition { .. }
             | ServerRequest::AssessRecovery { .. }
             | ServerRequest::Ping
+            | ServerRequest::GetDigest { .. }
             | ServerRequest::GetRotationState
             | ServerRequest::MeasureQuorumRoundTrip
             | ServerRequest::Recover { .. } => {

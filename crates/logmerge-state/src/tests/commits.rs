@@ -1,6 +1,7 @@
 use logmerge_format::InodeRun;
 
 use super::*;
+use crate::DigestVotes;
 
 /// Has the segments 0 to 15.
 const CLIENT: ClientId = ClientId(1);
@@ -219,7 +220,10 @@ fn logged_cut_limit_decides_a_replay_and_the_digest_detects_another_outcome() {
     for (limit_bytes, is_refused) in [(1000, false), (999, true)] {
         let (mut state, output, _) = replay_commit(limit_bytes);
         assert_eq!(output == Output::Committed(CommitOutcome::TreeFinalized), is_refused);
-        state.apply_next_command(Command::CheckDigest(digest));
+        state.apply_next_command(Command::CheckDigests(DigestVotes {
+            server_count: 3,
+            digests: vec![digest; 2],
+        }));
         assert_eq!((state.get_divergence().is_some(), state.needs_digest()), (is_refused, false));
     }
 }
