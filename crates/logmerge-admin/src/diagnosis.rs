@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use futures::future::join_all;
 use logmerge_rpc::messages::{
-    ClusterStatus, FailureScope, MAX_CLOCK_LEAD, MAX_SEGMENTS_PER_WRITABLE_SEGMENT, REPLICA_COUNT,
-    RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
+    ClusterStatus, FailureScope, MAX_CLOCK_LEAD, MAX_SEGMENTS_PER_WRITABLE_SEGMENT, NodeKey, NodeKind,
+    REPLICA_COUNT, RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
 };
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
@@ -15,8 +15,7 @@ use crate::Recovery;
 const LOW_SPACE_PERCENT: u64 = 10;
 /// Merging counts as stalled when a commit stays unmerged for this long after its cut was due.
 const MERGE_STALL_SECONDS: f64 = 300.0;
-const REFUSAL_ADVICE: &str =
-    "Every node needs the same `logmerge --version`, configuration file and set of credentials.";
+const REFUSAL_ADVICE: &str = "Every node needs a release that supports the cluster's version, and the same cluster id and set of credentials.";
 const STORE_WARNING: &str = "Stop no other store until `logmerge status --wait` returns.";
 
 /// Returns one message for each problem, the most severe first.
@@ -107,6 +106,26 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     problems.extend(status.refused_peers.iter().map(|RefusedPeer { role, host, reason }| {
         format!("The leader has refused a {role} on {host}: {reason}. {REFUSAL_ADVICE}")
     }));
+    problems.extend(status.outdated_files.iter().map(|file| {
+        format!(
+            "The configuration file of {} ({}) has {} for server {}, which is at {}. {}",
+            NodeKey { kind: file.kind, id: file.id },
+            file.name.escape_debug(),
+            file.configured_address.escape_debug(),
+            file.server_index,
+            file.published_address,
+            match file.kind {
+                NodeKind::Server =>
+                    "Correct it now: a server reaches the others only at the addresses in its file.",
+                _ =>
+                    "The node has learned the address. Correct the file before every server in it has moved.",
+            }
+        )
+    }));
+    if status.outdated_file_count > status.outdated_files.len() as u64 {
+        problems
+            .push(format!("In all, {} nodes have an outdated `servers` list.", status.outdated_file_count));
+    }
     if status.colocated_groups > 0 {
         problems.push(format!(
             "{} placement groups have two replicas on one host or in one failure domain. They move when the other hosts' \

@@ -20,8 +20,10 @@ thread_local! {
 impl Version {
     /// The first version whose nodes work together with those of the next. Every node starts at it.
     pub const FIRST_GATED: Self = Self(4);
+    /// The leader publishes the servers' addresses.
+    pub const PUBLISHED_ADDRESSES: Self = Self(5);
     /// The newest version that this build supports.
-    pub const LATEST: Self = Self(4);
+    pub const LATEST: Self = Self(5);
 
     /// Runs `codec`, whose gates then apply this version. Outside such a call they apply [`Self::FIRST_GATED`].
     pub fn run_codec<T>(self, codec: impl FnOnce() -> T) -> T {

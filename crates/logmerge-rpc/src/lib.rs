@@ -19,6 +19,7 @@ mod rotation;
 mod routes;
 mod rpc_client;
 mod rpc_server;
+mod server_addresses;
 mod server_client;
 #[cfg(test)]
 mod tests;

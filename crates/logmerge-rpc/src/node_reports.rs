@@ -1,11 +1,12 @@
-//! Keeps the leader informed of the version that this node supports.
+//! Keeps the leader informed of the version that this node supports, and this node of the servers' addresses.
 
 use std::convert::Infallible;
 
+use logmerge_format::Version;
 use tokio::time::sleep;
 
 use crate::ServerClient;
-use crate::messages::{NodeKey, NodeReport, ServerRequest};
+use crate::messages::{NodeKey, NodeReport, ServerRequest, ServerResponse};
 
 const REPORTS_PER_LEASE: u32 = 2;
 /// Of `get_node`, while the node is not registered.
@@ -32,9 +33,20 @@ impl ServerClient {
                 max_version: environment.cluster_version.max_version(),
                 release: env!("CARGO_PKG_VERSION").to_owned(),
                 lease,
+                configured_servers: match environment.cluster_version.get_known_version()
+                    >= Version::PUBLISHED_ADDRESSES
+                {
+                    true => self.transport().list_configured_servers(),
+                    false => Vec::new(),
+                },
             };
-            if let Err(error) = self.call(ServerRequest::ReportNode(report)).await {
-                tracing::warn!(%error, "report to the leader failed");
+            match self.call(ServerRequest::ReportNode(report)).await {
+                Ok(ServerResponse::NodeAccepted { server_addresses }) => {
+                    for (server_index, address) in server_addresses.iter().enumerate() {
+                        self.transport().record_published_address(server_index, address, false);
+                    }
+                }
+                result => tracing::warn!(?result, "report to the leader failed"),
             }
             sleep(lease / REPORTS_PER_LEASE).await;
         }

@@ -107,7 +107,15 @@ impl Transport {
     }
 
     /// `error` is `None` if the attempt succeeded.
-    pub(crate) fn record_connection_attempt(&self, address: &str, error: Option<&RpcError>) {
+    pub(crate) fn record_connection_attempt(
+        &self,
+        address: &str,
+        used_address: &str,
+        error: Option<&RpcError>,
+    ) {
+        if self.routes().lock_entry(address).route == Route::Direct {
+            self.record_address_result(address, used_address, error.is_none());
+        }
         let mut entry = self.routes().lock_entry(address);
         if matches!(error, None | Some(RpcError::Refused(_))) {
             entry.first_failure_time = None;
@@ -159,7 +167,11 @@ impl RouteMonitor {
     /// Returns the duration of the probe if the server answers. A refusal of this node is an answer.
     async fn probe_route(&self, route: &Route) -> Option<Duration> {
         let (start_time, timeout) = (Instant::now(), self.transport.get_route_timeouts().probe);
+        let used_address = self.transport.resolve_server_address(&self.address);
         let result = self.transport.probe_server(&self.address, route, timeout).await;
+        if *route == Route::Direct {
+            self.transport.record_address_result(&self.address, &used_address, result.is_ok());
+        }
         matches!(result, Ok(()) | Err(RpcError::Refused(_))).then(|| start_time.elapsed())
     }
 

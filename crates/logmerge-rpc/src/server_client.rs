@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use logmerge_format::Version;
 use tokio::time::Instant;
 
 use crate::messages::{ServerError, ServerRequest, ServerResponse};
@@ -12,6 +13,8 @@ use crate::{Backoff, RpcClient, RpcError, Service, Transport, compute_refusal_ti
 
 /// A fifth of the lease: about as long as the other servers take to elect a new leader.
 const MAX_SILENT_INTERVALS: u32 = 4;
+/// Of the leader's address, by one call that finds no leader.
+const LOOKUPS_PER_LEASE: u32 = 5;
 
 /// Clones share their connections.
 #[derive(Clone)]
@@ -77,6 +80,20 @@ impl ServerClient {
         })
     }
 
+    /// Asks a follower for the address of its leader, which has not answered as one at the current address.
+    async fn look_up_address(&self, follower_index: usize, leader_index: usize) {
+        let ServerSet { transport, servers } = &*self.0;
+        let environment = transport.environment();
+        let timeout = environment.settings.lease / LOOKUPS_PER_LEASE;
+        if environment.cluster_version.get_known_version() >= Version::PUBLISHED_ADDRESSES
+            && let Ok(Ok(ServerResponse::ServerAddresses(addresses))) =
+                servers[follower_index].call(&ServerRequest::GetServerAddresses(()), timeout).await
+            && let Some(address) = addresses.get(leader_index)
+        {
+            transport.record_published_address(leader_index, address, true);
+        }
+    }
+
     /// Records the last error of each server in `errors`.
     async fn call_leader<R: Borrow<ServerRequest>>(
         &self,
@@ -91,6 +108,9 @@ impl ServerClient {
         // The servers tried since the last backoff. Each round reaches every server, whatever the hints say.
         let mut tried_indexes = Vec::new();
         let mut first_refusal_time = None;
+        // A server's index, and that of the leader that it has named in this round.
+        let mut last_hint = None;
+        let mut next_lookup_time = Instant::now();
         loop {
             let request = get_request();
             let (error, leader_hint) =
@@ -116,8 +136,15 @@ impl ServerClient {
             }
 
             tried_indexes.push(index);
+            last_hint = leader_hint.map(|hint| (index, hint as usize)).or(last_hint);
             if tried_indexes.len() == servers.len() {
                 tried_indexes.clear();
+                if let Some((follower_index, hinted_index)) = last_hint.take()
+                    && Instant::now() >= next_lookup_time
+                {
+                    Box::pin(self.look_up_address(follower_index, hinted_index)).await;
+                    next_lookup_time = Instant::now() + environment.settings.lease / LOOKUPS_PER_LEASE;
+                }
                 backoff.wait().await;
             }
             let next_index = (leader_hint.map(|hint| hint as usize).into_iter())

@@ -24,6 +24,7 @@ use crate::messages::RefusedPeer;
 use crate::refused_peers::RefusedPeers;
 use crate::rotation::{Keyring, KeyringEntry};
 use crate::routes::{Route, RouteTable};
+use crate::server_addresses::ServerAddresses;
 use crate::{Backoff, Credentials, PROTOCOL_VERSION, Receiver, Role, RpcError, Sender, Service};
 
 /// Further connections wait in the kernel's accept queue.
@@ -42,8 +43,7 @@ struct TransportParts {
     config: Arc<ClusterConfig>,
     keyring: parking_lot::Mutex<Keyring>,
     refused_peers: RefusedPeers,
-    /// By server index. Starts as `config.servers`.
-    current_server_addresses: parking_lot::Mutex<Vec<String>>,
+    addresses: ServerAddresses,
     /// By store index, as last read from the configuration file.
     configured_store_addresses: parking_lot::Mutex<Vec<String>>,
     routes: RouteTable,
@@ -60,14 +60,14 @@ fn list_store_addresses(config: &ClusterConfig) -> Vec<String> {
 
 impl Transport {
     pub fn new(environment: Environment, config: Arc<ClusterConfig>, credentials: Credentials) -> Self {
-        let current_server_addresses = config.servers.clone().into();
+        let addresses = ServerAddresses::new(&config);
         let configured_store_addresses = list_store_addresses(&config).into();
         Self(Arc::new(TransportParts {
             environment,
             config,
             keyring: Keyring::new(credentials).into(),
             refused_peers: RefusedPeers::default(),
-            current_server_addresses,
+            addresses,
             configured_store_addresses,
             routes: RouteTable::default(),
             leader_index: AtomicUsize::new(0),
@@ -101,6 +101,10 @@ impl Transport {
         self.0.keyring.lock()
     }
 
+    pub(crate) fn addresses(&self) -> &ServerAddresses {
+        &self.0.addresses
+    }
+
     pub(crate) fn routes(&self) -> &RouteTable {
         &self.0.routes
     }
@@ -113,13 +117,6 @@ impl Transport {
         &self.0.config.servers
     }
 
-    /// Returns the current address of the server that has `address` in [`config`](Self::config).
-    pub fn resolve_server_address(&self, address: &str) -> String {
-        let index = self.server_addresses().iter().position(|configured| configured == address);
-        index
-            .map_or_else(|| address.to_owned(), |index| self.0.current_server_addresses.lock()[index].clone())
-    }
-
     pub fn is_configured_store_address(&self, store_index: usize, address: &str) -> bool {
         self.0
             .configured_store_addresses
@@ -130,26 +127,9 @@ impl Transport {
 
     /// Switches to the addresses of `config`, and ends the connections to other servers. Returns whether a server's has changed.
     pub fn update_server_addresses(&self, config: &ClusterConfig) -> Result<bool, ConfigError> {
-        let mut addresses = self.0.current_server_addresses.lock();
-        // A server that answered under two indexes would count twice toward a quorum.
-        let is_reordered =
-            addresses.iter().zip(&config.servers).any(|(old, new)| old != new && addresses.contains(new));
-        if config.cluster_id != self.config().cluster_id
-            || config.servers.len() != addresses.len()
-            || is_reordered
-        {
-            return Err(ConfigError(format!(
-                "cluster_id and the number and order of servers cannot change (cluster_id={}, servers={addresses:?})",
-                self.config().cluster_id
-            )));
-        }
+        let has_changed = self.set_configured_servers(config)?;
         *self.0.configured_store_addresses.lock() = list_store_addresses(config);
-        for (index, _) in
-            (addresses.iter().zip(&config.servers).enumerate()).filter(|(_, (old, new))| old != new)
-        {
-            self.routes().end_connections(&self.server_addresses()[index]);
-        }
-        Ok(std::mem::replace(&mut *addresses, config.servers.clone()) != config.servers)
+        Ok(has_changed)
     }
 
     /// Times out after half a lease.
@@ -179,8 +159,9 @@ impl Transport {
                 never = self.report_silence(address) => match never {},
             }
         });
+        let used_address = self.resolve_server_address(address);
         let result = self.open_channel(address, connect, timeout).await;
-        self.record_connection_attempt(address, result.as_ref().err());
+        self.record_connection_attempt(address, &used_address, result.as_ref().err());
         result
     }
 

@@ -133,8 +133,10 @@ impl ClusterState {
             let store_ids = group.stores.iter().chain(&group.leaving_stores);
             store_ids.map(|store_id| store_id.0.into()).chain([group.epoch])
         });
+        // Empty before version 5.
+        let addresses = self.server_addresses.iter().map(|address| xxh3_64_with_seed(address.as_bytes(), 0));
         self.digests.recorded_digest =
-            extend_hash(self.digests.output_hash, counters.into_iter().chain(groups));
+            extend_hash(self.digests.output_hash, counters.into_iter().chain(groups).chain(addresses));
         self.digests.recorded_index = self.applied_index;
         self.digests.recorded_digest
     }

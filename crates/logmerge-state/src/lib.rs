@@ -34,7 +34,9 @@ mod witnesses;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId, Version};
+use logmerge_format::{
+    ClientId, FieldSince, InodeGroup, KeyRange, NodeRef, SegmentId, StoreId, VariantSince, Version,
+};
 use logmerge_raft::{DeferredChange, ReplayRules, StateMachine};
 use logmerge_rpc::messages::{
     ClusterMap, CommitOutcome, CommitRecord, FailureScope, FenceRecord, SegmentBatch, ServerId, ShardMap,
@@ -154,6 +156,9 @@ pub enum Command {
     LockHistory(LockHistoryCommand),
     /// Replaces what `list_witness_sets` returns. Output: `Done`.
     SetWitnessSets(Vec<WitnessSet>),
+    /// Replaces the voters' published addresses. Output: `Done`.
+    #[serde(with = "VariantSince::<5>")]
+    SetServerAddresses(Vec<String>),
 }
 
 impl Command {
@@ -216,6 +221,9 @@ pub struct ClusterState {
     pub needs_block_verification: bool,
     pub lock_history: LockHistory,
     witness_sets: Vec<WitnessSet>,
+    /// By server index.
+    #[serde(with = "FieldSince::<5>")]
+    server_addresses: Arc<Vec<String>>,
 }
 
 impl StateMachine for ClusterState {
@@ -344,6 +352,7 @@ impl ClusterState {
             Command::EvictAllClients => self.evict_all_clients(),
             Command::LockHistory(command) => self.lock_history.apply_command(self.applied_index, command),
             Command::SetWitnessSets(sets) => self.set_witness_sets(sets)?,
+            Command::SetServerAddresses(addresses) => self.server_addresses = Arc::new(addresses),
             Command::FinishBlockVerification => self.needs_block_verification = false,
         }
         Ok(Output::Done)
@@ -371,6 +380,11 @@ impl ClusterState {
 
     pub fn cluster_map(&self) -> &ClusterMap {
         &self.placement.map
+    }
+
+    /// Empty until a leader has published them.
+    pub fn server_addresses(&self) -> &[String] {
+        &self.server_addresses
     }
 
     pub fn is_merge_paused(&self) -> bool {

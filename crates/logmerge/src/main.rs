@@ -70,6 +70,8 @@ enum Command {
     Faults(commands::faults::Arguments),
     /// Control merging
     Merge(merge::Arguments),
+    /// List the servers
+    Servers(servers::Arguments),
     /// Drain and remove stores
     Stores(stores::Arguments),
     /// List and evict clients
@@ -124,6 +126,7 @@ impl Command {
             Self::Faults(arguments) => commands::faults::run(arguments).await,
             Self::Merge(arguments) => merge::run(arguments, options).await,
             Self::Top(arguments) => top::run(arguments, options).await,
+            Self::Servers(arguments) => servers::run(arguments, options).await,
             Self::Stores(arguments) => stores::run(arguments, options).await,
             Self::Clients(arguments) => clients::run(arguments, options).await,
             Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),

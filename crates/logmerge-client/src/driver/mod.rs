@@ -12,10 +12,12 @@ mod store_stall;
 mod supervisor;
 mod writer_probes;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use logmerge_btree::NodeReader;
+use logmerge_rpc::messages::ServerRequest;
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_store::BlockClient;
 use parking_lot::RwLock;
@@ -67,7 +69,11 @@ impl Client {
 
             let mut supervisor = Supervisor::new(shared.clone());
             supervisor.spawn_task("readahead", readahead);
-            let connection = find_first_leader(&shared).await.map_err(ClientError::Refused)?;
+            let connection = tokio::select! {
+                biased;
+                result = find_first_leader(&shared) => result.map_err(ClientError::Refused)?,
+                never = learn_leader_address(&shared, &server_client) => match never {},
+            };
             supervisor.spawn_task("session", run_session(shared.clone(), connection));
             supervisor.spawn_task("invalidations", run_invalidations(shared.clone(), invalidations));
             supervisor.spawn_task("writer_probes", run_writer_probes(shared.clone()));
@@ -84,4 +90,11 @@ impl Client {
 async fn run_node_reports(shared: Arc<Shared>, server_client: ServerClient) {
     let get_node = || shared.state.read().session.client_id().map(Into::into);
     match server_client.repeat_reports(String::new(), get_node).await {}
+}
+
+/// The leader may have moved since the configuration file was written. A request that finds no leader looks up its address.
+async fn learn_leader_address(shared: &Shared, server_client: &ServerClient) -> Infallible {
+    shared.sleep_before_retry(4).await;
+    _ = server_client.call(ServerRequest::GetClusterMap).await;
+    std::future::pending().await
 }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, StoreId, Version};
+use logmerge_format::{ClientId, FieldSince, StoreId, Version};
 use serde::{Deserialize, Serialize};
 
 use super::ServerId;
@@ -70,6 +70,22 @@ pub struct NodeReport {
     /// As `logmerge --version` prints it.
     pub release: String,
     pub lease: Duration,
+    /// `servers` in the node's configuration file.
+    #[serde(with = "FieldSince::<5>")]
+    pub configured_servers: Vec<String>,
+}
+
+pub const MAX_OUTDATED_FILES: usize = 10;
+
+/// A node whose configuration file has another address for a server than the cluster has published.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OutdatedFile {
+    pub kind: NodeKind,
+    pub id: u64,
+    pub name: String,
+    pub server_index: u32,
+    pub configured_address: String,
+    pub published_address: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use logmerge_format::{ClientId, KeyRange, StoreId, TreeId, Version};
+use logmerge_format::{ClientId, FieldSince, KeyRange, StoreId, TreeId, VariantSince, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -99,6 +99,9 @@ pub enum ServerRequest {
     FinalizeUpgrade(Version),
     /// The leader. Any voter answers it, by `Digest`.
     GetDigest { raft_index: u64 },
+    /// Any role. Any voter answers it, by `ServerAddresses`.
+    #[serde(with = "VariantSince::<5>")]
+    GetServerAddresses(()),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -140,10 +143,17 @@ pub enum ServerResponse {
     Cut {
         cut_number: u64,
     },
-    NodeAccepted {},
+    NodeAccepted {
+        /// As in `ServerAddresses`.
+        #[serde(with = "FieldSince::<5>")]
+        server_addresses: Vec<String>,
+    },
     UpgradeStatus(UpgradeStatus),
     /// `None` if the server has not applied that index in time, or has recorded a later digest.
     Digest(Option<u64>),
+    /// By server index. Empty if none are published yet.
+    #[serde(with = "VariantSince::<5>")]
+    ServerAddresses(Vec<String>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

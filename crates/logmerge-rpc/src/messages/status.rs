@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use logmerge_format::{ClientId, InodeNumber, StoreId};
+use logmerge_format::{ClientId, FieldSince, InodeNumber, StoreId};
 use serde::{Deserialize, Serialize};
 
-use super::{RefusalReason, ServerCondition, ServerId, ShardLoad, StoreMembership};
+use super::{OutdatedFile, RefusalReason, ServerCondition, ServerId, ShardLoad, StoreMembership};
 
 pub const MAX_CONTENDED_DIRECTORIES: usize = 10;
 pub const MAX_BLOCKING_CLIENTS: usize = 10;
@@ -60,6 +60,11 @@ pub struct ClusterStatus {
     pub waiting_for_witnesses: bool,
     pub store_partitions: Vec<StorePartition>,
     pub refused_peers: Vec<RefusedPeer>,
+    /// The number of nodes whose configuration files have outdated addresses of servers.
+    #[serde(with = "FieldSince::<5>")]
+    pub outdated_file_count: u64,
+    #[serde(with = "FieldSince::<5>")]
+    pub outdated_files: Vec<OutdatedFile>,
 }
 
 /// The stores that fail together, from the fewest to the most.

@@ -1,5 +1,6 @@
 //! A server process: its Raft replica, its listener, and the services that it runs during each term as leader.
 
+mod addresses;
 mod block_verification;
 mod context;
 mod digests;
@@ -146,6 +147,7 @@ impl Server {
         server_index: u32,
     ) -> BoxFuture<'static, Result<Self, ServerFailure>> {
         Box::pin(async move {
+            transport.ignore_published_addresses();
             let address =
                 transport.resolve_server_address(get_server_address(transport.config(), server_index)?);
             let listener = transport.listen(&address).await.map_err(ServerFailure::Listen)?;
@@ -286,6 +288,7 @@ impl Node {
                 leader.shards.maintain_map(),
                 leader.repair_placement(),
                 leader.verify_blocks(),
+                leader.publish_server_addresses(),
                 leader.monitor_server_lag(),
                 leader.monitor_quorum_round_trip(),
                 leader.probe_reporting_stores(),

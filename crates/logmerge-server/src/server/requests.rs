@@ -21,7 +21,9 @@ const FORMER_ADDRESS_DELAY_LEASES: u32 = 6;
 pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
-        GetClusterMap | GetStatus | GetUnverifiedStatus | GetRotationState => return Ok(()),
+        GetClusterMap | GetStatus | GetUnverifiedStatus | GetRotationState | GetServerAddresses(()) => {
+            return Ok(());
+        }
         RegisterStore { .. } | ReportStore(_) | ExchangePosition { .. } => &[Role::Store],
         ReadLedger { .. } | ReadLedgerChanges { .. } => &[Role::Store, Role::Admin],
         Worker(_) => &[Role::Worker, Role::Client, Role::Admin, Role::Server],
@@ -115,6 +117,12 @@ impl Node {
                 let max_wait = self.transport.environment().settings.lease / 4;
                 Ok(ServerResponse::Digest(
                     wait_for_digest(&self.replica.get_state_reader(), raft_index, max_wait).await,
+                ))
+            }
+            (ServerRequest::GetServerAddresses(()), _) => {
+                let state = self.replica.get_state_reader();
+                Ok(ServerResponse::ServerAddresses(
+                    state.read_async(|state| state.server_addresses().to_vec()).await,
                 ))
             }
             (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
@@ -289,7 +297,9 @@ impl Leader {
             }
             ServerRequest::ReportNode(report) => {
                 self.record_node_report(report)?;
-                ServerResponse::NodeAccepted {}
+                let server_addresses =
+                    self.leadership.read_async(|state| state.server_addresses().to_vec()).await;
+                ServerResponse::NodeAccepted { server_addresses }
             }
             ServerRequest::GetUpgradeStatus => {
                 ServerResponse::UpgradeStatus(self.build_upgrade_status(&self.read_confirmed_state().await?))
@@ -303,6 +313,7 @@ impl Leader {
             | ServerRequest::ExchangePosition { .. }
             | ServerRequest::AssessRecovery { .. }
             | ServerRequest::Ping
+            | ServerRequest::GetServerAddresses(())
             | ServerRequest::GetDigest { .. }
             | ServerRequest::GetRotationState
             | ServerRequest::MeasureQuorumRoundTrip

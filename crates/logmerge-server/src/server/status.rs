@@ -117,6 +117,7 @@ impl Leader {
             .iter()
             .any(|set| set.find_recorded_position(&writable_stores).is_none());
         status.refused_peers = self.transport.list_refused_peers();
+        (status.outdated_file_count, status.outdated_files) = self.list_outdated_files(state);
         status.colocated_groups = state.count_colocated_groups();
         status.unwritable_groups = self.count_unwritable_groups(state.cluster_map()) as u64;
         status.blocking_clients = self.sessions.list_blocking_clients();

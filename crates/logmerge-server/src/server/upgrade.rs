@@ -18,7 +18,7 @@ use crate::ClusterState;
 
 /// Twice the limit on clients.
 const MAX_REPORT_COUNT: usize = 1 << 17;
-const MAX_REPORT_TEXT_BYTES: usize = 4096;
+const MAX_REPORT_TEXT_BYTES: usize = 8192;
 
 /// The last report of each node, and the time of its arrival.
 #[derive(Default)]
@@ -93,7 +93,9 @@ pub(super) async fn maintain_version(
 
 impl Leader {
     pub(super) fn record_node_report(&self, mut report: NodeReport) -> Result<(), ServerError> {
-        let text_bytes = report.worker_name.len() + report.release.len();
+        let text_bytes = report.worker_name.len()
+            + report.release.len()
+            + report.configured_servers.iter().map(|address| address.len() + 1).sum::<usize>();
         report.lease = report.lease.min(self.lease() * MAX_LEASE_RATIO);
         let mut table = self.node_reports.lock();
         if table.reports.len() >= table.cleanup_count {
@@ -121,6 +123,21 @@ impl Leader {
             Vec::from_iter(servers.chain(list_registered_nodes(state, |id| self.is_store_up(id))));
         nodes.extend(self.node_reports.lock().list_workers());
         nodes
+    }
+
+    /// Returns the name and the report of each node that is up, if `is_selected` accepts the report.
+    pub(super) fn list_current_reports(
+        &self,
+        state: &ClusterState,
+        is_selected: impl Fn(&NodeReport) -> bool,
+    ) -> Vec<(String, NodeReport)> {
+        if !self.node_reports.lock().reports.values().any(|(report, _)| is_selected(report)) {
+            return Vec::new();
+        }
+        let nodes = self.list_nodes(state);
+        let table = self.node_reports.lock();
+        let find_report = |node: &Node| table.find_report(node).filter(|report| is_selected(report)).cloned();
+        nodes.into_iter().filter_map(|node| find_report(&node).map(|report| (node.name, report))).collect()
     }
 
     pub(super) fn build_upgrade_status(&self, state: &ClusterState) -> UpgradeStatus {

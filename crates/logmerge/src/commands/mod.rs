@@ -13,6 +13,7 @@ pub mod mount;
 pub mod recover;
 pub mod resume;
 pub mod server;
+pub mod servers;
 pub mod shard_server;
 pub mod status;
 pub mod store;
