@@ -104,6 +104,8 @@ impl<const VERSION: u8> VariantSince<VERSION> {
     pub fn serialize<T: Serialize, S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
         match is_gate_open(VERSION, serializer.is_human_readable()) {
             true => value.serialize(serializer),
+            // A caller may retry an error, which would hide the missing test of the version.
+            false if cfg!(debug_assertions) => panic!("{}", describe_closed_gate::<T>(VERSION)),
             false => Err(ser::Error::custom(describe_closed_gate::<T>(VERSION))),
         }
     }

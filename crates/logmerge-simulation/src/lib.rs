@@ -25,7 +25,8 @@ use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
 use logmerge_check::history::Record;
-use logmerge_runtime::LockPredictorKind;
+use logmerge_format::Version;
+use logmerge_runtime::{LockPredictorKind, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
@@ -83,9 +84,18 @@ pub fn run_seed(seed: u64) -> SeedReport {
 
 /// Like [`run_seed`], with `lock_predictor` in every client.
 pub fn run_seed_with_predictor(seed: u64, lock_predictor: LockPredictorKind) -> SeedReport {
+    run_seed_with_settings(seed, |settings| settings.lock_predictor = lock_predictor)
+}
+
+/// Like [`run_seed`], but the cluster starts at the previous version, and is upgraded during the faults.
+pub fn run_upgrade_seed(seed: u64) -> SeedReport {
+    run_seed_with_settings(seed, |settings| settings.max_version = Version(Version::LATEST.0 - 1))
+}
+
+fn run_seed_with_settings(seed: u64, modify_settings: impl FnOnce(&mut Settings)) -> SeedReport {
     let mut random = Random::seed_from_u64(seed);
     let mut options = generate_options(seed, &mut random);
-    options.settings.lock_predictor = lock_predictor;
+    modify_settings(&mut options.settings);
     Simulation::run(options, async move |simulation| {
         let Simulation { scheduler, cluster, history } = simulation;
         tokio::select! {
@@ -113,7 +123,8 @@ async fn run_phases(simulation: &Simulation, seed: u64, mut random: Random) -> S
     if can_fill_stores(cluster.config()) && cluster.config().stores.len() == 3 && seed.is_multiple_of(3) {
         space::fill_stores(cluster, 512 << 10).await;
     }
-    if seed % 4 == 3 {
+    let is_upgraded = cluster.config().settings.max_version < Version::LATEST;
+    if seed % 4 == 3 && !is_upgraded {
         let (configured, mut random) = (cluster.config().settings.clone(), Random::seed_from_u64(!seed));
         cluster.override_settings(move || generate_process_settings(&configured, &mut random));
     }
@@ -123,10 +134,16 @@ async fn run_phases(simulation: &Simulation, seed: u64, mut random: Random) -> S
         LEASE * if random.random_bool(0.01) { 30 } else { choose_value(&mut random, &[1, 1, 1, 2, 2, 4]) };
     let mut counts = BTreeMap::new();
     // A fault can end the wait of a stuck operation, so some seeds have none.
-    let has_faults = random.random_bool(0.95);
+    let has_faults = random.random_bool(0.95) || is_upgraded;
     if has_faults {
         let injector = FaultInjector::new(scheduler, cluster, &clients, history);
-        let fault_counts = injector.inject_faults(load_duration, &mut random).await;
+        let fault_counts = if is_upgraded {
+            let mut upgrade_random = Random::from_rng(&mut random);
+            let upgrade = Box::pin(injector.run_upgrade(LEASE * 2, &mut upgrade_random));
+            futures::join!(upgrade, injector.inject_faults(LEASE * 4 + load_duration, &mut random)).1
+        } else {
+            injector.inject_faults(load_duration, &mut random).await
+        };
         counts.extend(fault_counts.into_iter().map(|(kind, count)| (format!("faults.{kind:?}"), count)));
     } else {
         sleep(load_duration).await;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use logmerge_runtime::LockPredictorKind;
-use logmerge_simulation::{run_fence_seed, run_seed, run_seed_with_predictor};
+use logmerge_simulation::{run_fence_seed, run_seed, run_seed_with_predictor, run_upgrade_seed};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -22,6 +22,8 @@ enum Suite {
     NoPredictor,
     /// `general`, with clients that choose further locks to request and release at random
     RandomPredictor,
+    /// `general`, with nodes of two versions and then a finalization
+    Upgrades,
 }
 
 /// Simulate a cluster under load and faults, and check its promises. RUST_LOG=info prints the nodes' logs.
@@ -42,6 +44,7 @@ fn main() -> ExitCode {
     let Arguments { suite, first_seed, seed_count, jobs } = Arguments::parse();
     let run_seed = match suite {
         Suite::General => run_seed,
+        Suite::Upgrades => run_upgrade_seed,
         Suite::Fences => run_fence_seed,
         Suite::NoPredictor => |seed| run_seed_with_predictor(seed, LockPredictorKind::None),
         Suite::RandomPredictor => |seed| run_seed_with_predictor(seed, LockPredictorKind::Random),

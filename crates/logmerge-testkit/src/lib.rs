@@ -12,9 +12,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use futures::FutureExt;
-use logmerge_format::StoreId;
+use logmerge_format::{StoreId, Version};
 use logmerge_merge::Worker;
-use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, StoreMembership};
+use logmerge_raft::Leadership;
+use logmerge_rpc::messages::{ClusterStatus, ServerRequest, ServerResponse, StoreMembership, UpgradeStatus};
 use logmerge_rpc::{ClusterCredentials, Credentials, Role, RpcError, ServerClient, Transport};
 use logmerge_runtime::simulated::{SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Metrics, Settings, StoreConfig};
@@ -126,7 +127,11 @@ struct TransportFactory {
 
 impl TransportFactory {
     fn create_transport(&self, host: &str, role: Role) -> Transport {
-        let environment = self.network.create_environment(host, self.generate_settings.lock()());
+        let mut settings = self.generate_settings.lock()();
+        if role == Role::Admin {
+            settings.max_version = Version::LATEST;
+        }
+        let environment = self.network.create_environment(host, settings);
         self.metrics.lock().push(environment.metrics.clone());
         Transport::new(environment, self.config.clone(), self.credentials[role as usize].clone())
     }
@@ -343,11 +348,24 @@ impl TestCluster {
 
     /// Sends `request` to the leader as an administrator.
     pub async fn call_leader(&self, request: ServerRequest) -> ServerResponse {
-        let result = self
-            .admin_client
-            .call_with_timeout(request.clone(), self.config().settings.lease * TIMEOUT_LEASES)
-            .await;
+        let result = self.try_call_leader(request.clone()).await;
         result.unwrap_or_else(|error| panic!("request failed (request={request:?}): {error}"))
+    }
+
+    pub async fn try_call_leader(&self, request: ServerRequest) -> Result<ServerResponse, RpcError> {
+        self.admin_client.call_with_timeout(request, self.config().settings.lease * TIMEOUT_LEASES).await
+    }
+
+    pub async fn get_upgrade_status(&self) -> UpgradeStatus {
+        match self.call_leader(ServerRequest::GetUpgradeStatus).await {
+            ServerResponse::UpgradeStatus(status) => status,
+            response => panic!("unexpected response to GetUpgradeStatus (response={response:?})"),
+        }
+    }
+
+    /// Returns the leader's refusal, if any.
+    pub async fn finalize_upgrade(&self) -> Result<(), RpcError> {
+        self.try_call_leader(ServerRequest::FinalizeUpgrade(Version::LATEST)).await.map(drop)
     }
 
     pub async fn get_status(&self) -> ClusterStatus {
@@ -406,12 +424,21 @@ impl TestCluster {
 
     /// Proposes `command` at the leader, without waiting for its output.
     pub async fn propose_command(&self, command: Command) {
+        drop(self.wait_for_leadership().await.propose(command));
+    }
+
+    /// Returns before the server `successor_index` leads.
+    pub async fn transfer_leadership(&self, successor_index: u32) {
+        self.wait_for_leadership().await.transfer_leadership(successor_index);
+    }
+
+    async fn wait_for_leadership(&self) -> Leadership<ClusterState> {
         let leader = self.wait_for_leader().await;
         let replica = match &self.processes.lock()[&leader].0 {
             Process::Server(server) => server.replica().clone(),
             _ => unreachable!("the leader is a server"),
         };
-        drop(replica.wait_for_leadership().await.propose(command));
+        replica.wait_for_leadership().await
     }
 
     /// Changes the state in the memory of one running server.

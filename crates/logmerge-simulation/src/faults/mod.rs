@@ -9,6 +9,7 @@
 mod fences;
 mod network;
 mod process;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
@@ -212,7 +213,7 @@ impl<'a> FaultInjector<'a> {
     }
 
     /// Starts faults for `duration`. Returns their numbers when all have ended.
-    pub async fn inject_faults(self, duration: Duration, random: &mut Random) -> BTreeMap<FaultKind, u64> {
+    pub async fn inject_faults(&self, duration: Duration, random: &mut Random) -> BTreeMap<FaultKind, u64> {
         // A seed that uses few kinds repeats and combines them more often.
         let kind_count = choose_value(random, &[3, 6, FaultKind::CHOICES.len()]);
         let mut kinds: Vec<_> = FaultKind::CHOICES.sample(random, kind_count).copied().collect();
@@ -239,7 +240,7 @@ impl<'a> FaultInjector<'a> {
                 self.inject_fault(fault, &mut random).await
             })
             .await;
-        self.fault_counts.into_inner()
+        self.fault_counts.take()
     }
 
     async fn wait_for_next_fault(

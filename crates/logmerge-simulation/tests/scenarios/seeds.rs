@@ -32,6 +32,11 @@ fn first_seeds_keep_every_promise_with_a_random_lock_predictor() {
 }
 
 #[test]
+fn first_seeds_keep_every_promise_through_a_rolling_upgrade() {
+    run_suite("upgrades", "12");
+}
+
+#[test]
 fn lock_predictor_of_a_suite_reaches_the_clients() {
     let [learning, none, random] =
         ["general", "no-predictor", "random-predictor"].map(|suite| run_suite(suite, "1"));

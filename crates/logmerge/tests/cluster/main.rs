@@ -16,4 +16,5 @@ mod server_restarts;
 mod shutdown;
 mod stored_cluster;
 mod unmount;
+mod upgrades;
 mod write_errors;
