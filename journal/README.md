@@ -94,6 +94,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [task-pools](task-pools.md) | Connections run on one thread until it falls behind | Fewer context switches | Yes |
 | [differing-settings](differing-settings.md) | Store each client's lease at its registration | Settings change in a rolling restart | Yes |
 | [format-version-2](format-version-2.md) | Commands only grow; a rotation replaces the authority | Version 1 opens whole; leaked credentials have a remedy | Yes |
+| [rolling-upgrades](rolling-upgrades.md) | Encode each value at the cluster's version, and raise that between two terms | Nodes of two versions work together; an addition is one attribute | Yes |
 | [replayable-state](replayable-state.md) | Limits arrive in commands; an old log is replayed once, by its last build's rules | No upgrade changes an outcome; a digest detects a difference | Yes |
 | [local-cluster](local-cluster.md) | A loopback address per cluster, and locked pid files | `cluster up` restarts exactly what died | Yes |
 | [systemd](systemd.md) | Each mount runs in its own scope | A shutdown waits for the last commit | Yes |
