@@ -194,14 +194,13 @@ async fn assert_repeated_recoveries_reuse_no_id(clock_step_nanos: i64) {
 async fn recovery_outlasts_the_lease_of_an_unknown_client() {
     let (cluster, _client) = start_with_stopped_survivor(ClusterOptions::default()).await;
     cluster.override_settings(|| Settings { lease: 4 * LEASE, ..Settings::default() });
-    let transport = cluster.create_client_transport();
+    let transport = cluster.create_transport("unknown", Role::Client);
     cluster.override_settings(Settings::default);
-    let unknown_client = FileSystem::connect(transport.clone(), Options::for_mount("unknown")).await.unwrap();
+    let unknown_client = FileSystem::connect(transport, Options::for_mount("unknown")).await.unwrap();
     commit_file(&unknown_client, "lost").await;
     unknown_client.metadata("lost").await.unwrap();
-    let mut config = cluster.config().clone();
-    config.servers = (1..=3).map(|port| format!("unreachable:{port}")).collect();
-    transport.update_server_addresses(&config).unwrap();
+    cluster.network().isolate_host("unknown");
+    cluster.network().reset_connections("unknown");
 
     recover_from_survivor(&cluster).await;
     assert!(timeout(LEASE, unknown_client.metadata("lost")).await.is_err());
