@@ -39,7 +39,7 @@ A split raises every epoch. Stores report their incomplete groups by index, so a
 
 The margin is now three standard deviations of a store's share of 64 MiB segments, between 2% and 10%. Each change gains by itself: for 576 stores the groups raise 60% to 89%, and the margin raises that to 97%.
 
-These figures are from the planner alone, in `tests/placement.rs`, with 12 stores of 14 TiB on each host. No cluster of over 17 stores has run a split.
+These figures are from the planner alone, in `tests/placement.rs`, with 12 stores of 14 TiB on each host. One local cluster grew from 12 to 40 stores and 1,024 groups under `churn`, with no wrong answer and a clean `fsck`. No larger one has run a split.
 
 | Stores, racks | Groups | Capacity, of the raw third | Stores that hold a replica of a repaired group |
 |---|---|---|---|

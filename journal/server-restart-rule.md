@@ -63,4 +63,6 @@ In general the disks must exceed half of the servers, rounded up, so clusters of
 - They never leave a server out during a format upgrade, since it may be the one whose state has served.
 - With two old disks among the four, the witnesses still detect a lost acknowledged commit. A change that another client saw through an early release, but that no `fsync` covered, can be lost. With all five that takes three old disks.
 
+In `scripts/measure-faults`, the first `fsync` returned 6.6 and 7.1 s after the servers were killed. Before, none did within 90 s.
+
 The five-server model is coarser than the three-server one: a formation is one step, and the only fault is a restart of all servers with one old disk.

@@ -7,14 +7,15 @@ locks meanwhile. If both stores were witnesses, no commit was acknowledged until
 
 `scripts/measure-faults --mounts 12 --rate 1000`, development builds, one run each on a busy 32-core host. "Powered off" drops the packets instead of resetting the connections.
 
-| Fault | Seconds below half of the rate, of 31: before | After | Longest call, s: before | After |
+| Fault | Seconds below half of the rate, of 31: before | After, of 21 | Longest call, s: before | After |
 |---|---|---|---|---|
-| Two stores killed | 23 | 0 | 40 | 0.12 |
-| Two stores powered off | 24 | 0 | 24 | 0.07 |
-| Two witnesses killed | Blocked when the run ended, after 120 s | 0 | | 0.97 |
-| Two witnesses powered off | Not run | 1 | | 0.94 |
+| Two stores killed | 23 | 0 | 40 | 0.09 |
+| Two stores powered off | 24 | 0 | 24 | 0.06 |
+| Two witnesses killed | Blocked when the run ended, after 120 s | 1 | | 0.85 |
+| Two witnesses powered off | Not run | 1 | | 0.91 |
 
 The first two rows are the gain of the writers' change alone, since no witness fails in them. Their pair of stores differs between the two builds.
+With 24 mounts and no rate limit, about 3,000 files a second, the three faults other than the third cost 0, 0 and 2 s.
 
 ## Writers
 
