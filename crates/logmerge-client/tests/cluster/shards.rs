@@ -538,3 +538,21 @@ async fn name_brings_no_lock_or_contents_of_another_shard() {
         assert_eq!(get_item(reader, &file_key).await.unwrap(), value);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn successor_passes_on_the_cached_items_of_its_predecessor_until_they_change() {
+    let (cluster, [writer, first_reader, second_reader]) = start_sharded_cluster().await;
+    let inodes: [_; 2] = find_inodes(&cluster, HOST).await;
+    let keys @ [unchanged_key, changed_key] = &inodes.map(Key::for_inode);
+    for key in keys {
+        put_item(&writer, key, "old").await;
+        assert_eq!(get_item(&first_reader, key).await.unwrap(), "old");
+    }
+    put_item(&writer, changed_key, "new").await;
+    cluster.drain_shard_server(0).await;
+
+    let read_count = sum_counter(&cluster, "store_read_blocks");
+    assert_eq!(get_item(&second_reader, unchanged_key).await.unwrap(), "old");
+    assert_eq!(sum_counter(&cluster, "store_read_blocks"), read_count);
+    assert_eq!(get_item(&second_reader, changed_key).await.unwrap(), "new");
+}

@@ -112,7 +112,7 @@ impl ShardMap {
 }
 
 /// The keys of one shard. The default is all keys.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct ShardKeys {
     pub start: ShardKey,
     pub end: Option<ShardKey>,

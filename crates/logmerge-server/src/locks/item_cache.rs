@@ -6,6 +6,7 @@
 //! The exception is the discard of a lost tree node. It ends with a fence of all clients, and a shard clears its caches
 //! when none of its earlier clients is still registered.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -13,15 +14,26 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange};
-use logmerge_rpc::messages::ItemRange;
+use logmerge_rpc::messages::{ItemRange, ShardKeys};
 use rangemap::RangeMap;
+use serde::{Deserialize, Serialize};
 
 use super::LockTable;
+use super::partition::get_partition_index;
 
 /// For all partitions together. `churn` releases about 500 bytes for each file, and lends a directory for 16 s.
 const CAPACITY_BYTES: u64 = 128 << 20;
 /// Memory of a range or an item beyond its key and value bytes, in maps whose nodes are half full.
 const ENTRY_OVERHEAD_BYTES: usize = 2 * size_of::<(KeyRange, RangeHistory)>();
+/// What a stopped shard gives to each successor: the first levels of about 5,000 directory trees.
+const MAX_HANDOVER_BYTES: usize = 4 << 20;
+
+/// A copy for a successor shard.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct CachedRange {
+    contents: ItemRange,
+    grant_count: u8,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) struct RangeHistory {
@@ -56,6 +68,51 @@ impl LockTable {
             partition.item_cache = partition.item_cache.share_capacity();
         }
     }
+
+    /// Returns the cached ranges of `shard_keys` that were granted most often, and of equal ones the latest.
+    pub fn copy_cached_ranges(&self, shard_keys: &ShardKeys) -> Vec<CachedRange> {
+        let partitions = Vec::from_iter(self.partitions.lock_each());
+        let mut candidates = Vec::new();
+        for cache in partitions.iter().map(|partition| &partition.item_cache) {
+            candidates.extend(cache.ranges.iter().filter_map(|(keys, history)| {
+                Some((
+                    *history,
+                    clip_keys(KeyRange::new(keys.start.clone(), keys.end.clone()), shard_keys)?,
+                    cache,
+                ))
+            }));
+        }
+        candidates.sort_unstable_by_key(|(history, ..)| Reverse((history.grant_count, history.position)));
+        let mut remaining_bytes = MAX_HANDOVER_BYTES;
+        let copies = candidates.into_iter().map_while(|(RangeHistory { grant_count, .. }, keys, cache)| {
+            let items = cache.items.range::<Key, _>(&keys.start..&keys.end).map(Ok);
+            Some(CachedRange {
+                contents: ItemRange::copy_prefix(&keys, items, &mut remaining_bytes)?,
+                grant_count,
+            })
+        });
+        copies.collect()
+    }
+
+    /// No client has been granted a writable lock on `ranges` since they were copied.
+    pub fn add_cached_ranges(&self, ranges: Vec<CachedRange>) {
+        let mut partitions = Vec::from_iter(self.partitions.lock_each());
+        for CachedRange { contents, grant_count } in ranges.into_iter().rev() {
+            let history = RangeHistory { position: 0, release_time: Duration::ZERO, grant_count };
+            let partition = &mut partitions[get_partition_index(contents.keys.start.group())];
+            partition.item_cache.insert_range(contents, history, false);
+        }
+    }
+}
+
+/// Returns the part of `keys` that locks of `shard_keys` protect. Data keys are not divided.
+fn clip_keys(keys: KeyRange, shard_keys: &ShardKeys) -> Option<KeyRange> {
+    if keys.is_lock_range() {
+        return shard_keys.clip_range(&keys);
+    }
+    let mut bound_inodes =
+        keys.list_inode_ranges().into_iter().flat_map(|inodes| [*inodes.start(), *inodes.end()]);
+    bound_inodes.all(|inode| shard_keys.contains_inode(InodeNumber(inode))).then_some(keys)
 }
 
 impl ItemCache {

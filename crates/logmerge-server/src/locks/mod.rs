@@ -26,6 +26,7 @@ mod tests;
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
 pub(crate) use fenced_locks::Successor;
 pub(crate) use inode_users::InodeUserTable;
+pub(crate) use item_cache::CachedRange;
 pub(crate) use partition::PARTITION_COUNT;
 pub(crate) use reservation::UNREPORTED_CLIENTS;
 pub(crate) use stream::LockStream;

@@ -37,7 +37,8 @@ impl PendingReports {
         for locks in locks.chunk_by(|left, right| left.1.0.start.group() == right.1.0.start.group()) {
             let group = locks[0].1.0.start.group();
             if reservation.try_build_group(holders, group, locks) {
-                item_cache.remove_items(&KeyRange::for_group(group));
+                let writable_locks = locks.iter().filter(|(_, (_, mode))| *mode != LockMode::Shared);
+                writable_locks.for_each(|(_, (range, _))| item_cache.remove_items(range));
                 continue;
             }
             for &(client_id, (range, mode)) in locks {

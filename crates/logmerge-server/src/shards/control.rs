@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, KeyRange};
-use logmerge_rpc::messages::{ClientReport, ContendedDirectory, HostId, ShardId, View};
+use logmerge_rpc::messages::{ClientReport, ContendedDirectory, HostId, ShardId, ShardKeys, View};
 use logmerge_rpc::{RpcClient, Service};
 use logmerge_state::{IndexPage, PageRequest};
 use parking_lot::Mutex;
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::coordinator::ShardCoordinator;
+use super::item_handover::ItemHandover;
 use super::load::LoadReport;
 use crate::server::ServerContext;
 
@@ -62,6 +63,7 @@ pub(super) enum LeaderRequest {
 pub(super) enum ControlRequest {
     Leader(LeaderRequest),
     GetHandover { shard_id: ShardId, map_index: u64, client_ids: Vec<ClientId> },
+    GetCachedItems { shard_id: ShardId, map_index: u64, keys: ShardKeys },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -74,6 +76,7 @@ pub(super) enum ControlResponse {
     Handover(Handover),
     View(View),
     IndexPage(IndexPage),
+    CachedItems(ItemHandover),
 }
 
 pub(super) type ControlClient = RpcClient<ControlRequest, ControlResponse>;

@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logmerge_rpc::Incoming;
-use logmerge_rpc::messages::{HostId, ShardId};
+use logmerge_rpc::messages::{HostId, HostSpec, ShardId};
+use logmerge_rpc::{Incoming, Service};
 use logmerge_runtime::{Environment, TaskPool, TaskThread};
 use logmerge_state::{HostState, Registrations};
 use parking_lot::Mutex;
@@ -21,7 +21,8 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::connection::serve_client;
 use super::control::{
-    ControlRequest, ControlResponse, LeaderClient, LeaderRequest, REPORTS_PER_LEASE, ShardReport,
+    ControlClient, ControlRequest, ControlResponse, LeaderClient, LeaderRequest, REPORTS_PER_LEASE,
+    ShardReport,
 };
 use super::metrics::ShardMetrics;
 use super::outcomes::OutcomeWatcher;
@@ -125,13 +126,39 @@ impl ShardHost {
                 None => ControlResponse::Unavailable,
             },
             ControlRequest::GetHandover { shard_id, map_index, client_ids } => {
-                self.wait_for_map(map_index).await;
-                let stopped =
-                    self.shards.lock().stopped.iter().find(|stopped| stopped.0.id == shard_id).cloned();
-                let handover = stopped.and_then(|(shard, _)| shard.build_handover(client_ids));
+                let stopped = self.find_stopped_shard(shard_id, map_index).await;
+                let handover = stopped.and_then(|shard| shard.build_handover(client_ids));
                 handover.map_or(ControlResponse::Unavailable, ControlResponse::Handover)
             }
+            ControlRequest::GetCachedItems { shard_id, map_index, keys } => {
+                let Some(shard) = self.find_stopped_shard(shard_id, map_index).await else {
+                    return ControlResponse::Unavailable;
+                };
+                let copy_items = move || shard.copy_cached_items(&keys);
+                ControlResponse::CachedItems(self.environment().executor.run_blocking(copy_items).await)
+            }
         }
+    }
+
+    /// Calls the host `spec`, which may be this one.
+    pub(super) async fn call_host(
+        &self,
+        spec: &HostSpec,
+        request: ControlRequest,
+    ) -> Option<ControlResponse> {
+        if spec.id == self.id {
+            return Some(self.handle_request(request).await);
+        }
+        let transport = &self.context.transport;
+        let address = spec.get_address(transport.server_addresses());
+        let client = ControlClient::new(transport.clone(), address, Service::ShardControl);
+        client.call(&request, self.environment().settings.lease).await.ok()
+    }
+
+    /// The map at `map_index` no longer has the shard.
+    async fn find_stopped_shard(&self, shard_id: ShardId, map_index: u64) -> Option<Arc<Shard>> {
+        self.wait_for_map(map_index).await;
+        Some(self.shards.lock().stopped.iter().find(|stopped| stopped.0.id == shard_id)?.0.clone())
     }
 
     /// Returns when the host has the shards of the map at `raft_index`, or of a later one.

@@ -7,6 +7,7 @@ mod coordinator;
 mod feed;
 mod held_releases;
 mod host;
+mod item_handover;
 mod load;
 mod metrics;
 mod outcomes;

@@ -7,22 +7,24 @@
 //!    for no client.
 //! 3. Without that answer, it grants only what the reports prove that nobody else holds, until the rest report or are fenced.
 
-use futures::{StreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future, stream};
 use logmerge_format::ClientId;
 use logmerge_rpc::messages::{ClientReport, HostSpec, ShardId};
-use logmerge_rpc::{Service, resume_panic};
+use logmerge_rpc::resume_panic;
 use tokio::time::{sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::control::{ControlClient, ControlRequest, ControlResponse, Handover};
+use super::control::{ControlRequest, ControlResponse, Handover};
 use super::host::ShardHost;
+use super::item_handover::take_over_items;
 use super::shard::{Phase, Shard};
 use crate::locks::PARTITION_COUNT;
 
 /// One for each thread of a server's main runtime.
 const PARALLEL_PARTITION_COUNT: usize = 4;
 
-pub(super) async fn recover_shard(host: &ShardHost, shard: &Shard) {
+/// Returns when every client has reported, or waiting longer is of no use.
+async fn collect_reports(host: &ShardHost, shard: &Shard) {
     let lease = host.environment().settings.lease;
     let mut previous_count = usize::MAX;
     while timeout(lease / 100, wait_for_reports(shard)).await.is_err() {
@@ -36,6 +38,17 @@ pub(super) async fn recover_shard(host: &ShardHost, shard: &Shard) {
             }
             break;
         }
+    }
+}
+
+pub(super) async fn recover_shard(host: &ShardHost, shard: &Shard) {
+    // The items are optional, so the shard waits for them only as long as many clients take to report.
+    let min_item_wait = sleep(host.environment().settings.lease / 100);
+    let reports = collect_reports(host, shard).boxed().shared();
+    tokio::select! {
+        biased;
+        _ = future::join(reports.clone(), min_item_wait) => {}
+        () = take_over_items(host, shard) => reports.await,
     }
     let client_ids = shard.list_unreported_clients();
     if !client_ids.is_empty() {
@@ -77,20 +90,17 @@ async fn fetch_handover(
     predecessor: &(ShardId, HostSpec),
     client_ids: &[ClientId],
 ) -> Option<Handover> {
-    let ((shard_id, spec), transport) = (predecessor, &host.context.transport);
+    let (shard_id, spec) = predecessor;
     let request = ControlRequest::GetHandover {
         shard_id: *shard_id,
         map_index: shard.map.raft_index,
         client_ids: client_ids.to_vec(),
     };
-    let response = if spec.id == host.id {
-        host.handle_request(request).await
+    if let ControlResponse::Handover(handover) = host.call_host(spec, request).await? {
+        Some(handover)
     } else {
-        let address = spec.get_address(transport.server_addresses());
-        let client = ControlClient::new(transport.clone(), address, Service::ShardControl);
-        client.call(&request, host.environment().settings.lease).await.ok()?
-    };
-    if let ControlResponse::Handover(handover) = response { Some(handover) } else { None }
+        None
+    }
 }
 
 /// Stands in for the reports of all unreported clients, or of none: an assumed report does not say what is open elsewhere.

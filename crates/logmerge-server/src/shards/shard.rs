@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, mpsc};
 
 use super::control::{Handover, ShardReport};
+use super::item_handover::ItemHandover;
 use super::load::LoadSampler;
 use super::validation::{MessageError, check_queue_length, check_request_count};
 use crate::locks::{InodeUserTable, LockRequest, LockStatus, LockStream, LockTable, UNREPORTED_CLIENTS};
@@ -361,6 +362,29 @@ impl Shard {
             report.used_inodes = state.inode_users.list_client_uses(*client_id);
         }
         Some(Handover { raft_index: self.get_min_view_index(), reports })
+    }
+
+    /// The shard has stopped.
+    pub fn copy_cached_items(&self, keys: &ShardKeys) -> ItemHandover {
+        let client_ids = self.state.lock().client_ids.iter().copied().collect();
+        ItemHandover {
+            raft_index: self.get_min_view_index(),
+            client_ids,
+            ranges: self.locks.copy_cached_ranges(keys),
+        }
+    }
+
+    /// Does nothing once the shard may have granted a lock.
+    pub fn add_cached_items(&self, handover: ItemHandover, host_state: &HostStateReader) {
+        let has_client = |host_state: &dyn HostState| {
+            handover.client_ids.iter().any(|id| host_state.find_applied_transactions(*id).is_some())
+        };
+        self.update_state(|state| {
+            if state.phase == Phase::Collecting && host_state.read(has_client) {
+                self.raise_min_view_index(handover.raft_index);
+                self.locks.add_cached_ranges(handover.ranges);
+            }
+        });
     }
 
     /// Runs the timers. Returns the number of lock ranges and of waiting requests.
