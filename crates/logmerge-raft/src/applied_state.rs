@@ -246,6 +246,11 @@ impl<S: StateMachine> StateReader<S> {
         });
     }
 
+    /// Changes the state outside the log, between two entries. `update` must change no output of any command.
+    pub fn update_local_state(&self, update: impl FnOnce(&mut S)) {
+        self.0.applied.write(|applied| update(&mut applied.state));
+    }
+
     /// Like [`Self::read`], and also passes the last entry, which is applied whole.
     pub fn read_with_entry<T>(&self, reader: impl FnOnce(&S, AppliedEntry) -> T) -> T {
         let applied = self.0.read();

@@ -112,6 +112,7 @@ async fn assert_server_states_equal(cluster: &TestCluster) {
             .map(|node| cluster.find_shard_server_state(node).unwrap_or_default())
             .collect();
         if states.iter().all(|state| state.applied_index() == states[0].applied_index())
+            && states.iter().all(|state| state.start_index_job().is_none())
             && parts.iter().all(|part| part.is_comparable(&states[0]) && part.get_index_bytes() == 0)
         {
             parts.iter().for_each(|part| assert_eq!(part.find_difference(&states[0]), None));
@@ -124,5 +125,5 @@ async fn assert_server_states_equal(cluster: &TestCluster) {
         }
         sleep(cluster.config().settings.lease / 20).await;
     }
-    panic!("the servers' applied indexes differ, or a shard server keeps dead rows");
+    panic!("the servers' applied indexes differ, or a server keeps dead rows");
 }

@@ -1,9 +1,10 @@
 //! Prints the bytes and the CPU time that the state machine needs for a commit of `churn`.
 //!
-//! `cargo run --release -p logmerge-state --example measure_apply`
+//! `cargo run --release -p logmerge-state --example measure_apply [background]`
 //!
 //! 1,000 clients make 18,000 commits in each simulated second. A commit creates seven files and deletes those whose
 //! lifetime has ended. Cuts, retirements, sweeps and the stores' ledger reads happen at their usual intervals.
+//! With `background`, the log index is maintained as on a voter that hosts no shard.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
@@ -25,6 +26,8 @@ const STORE_COUNT: u64 = 40;
 const ENTRY_COMMITS: u64 = 54;
 const ENTRY_NANOS: u64 = 3_000_000;
 const SECOND_ENTRIES: u64 = 333;
+/// 50 ms.
+const JOB_ENTRIES: u64 = 17;
 const COMMIT_FILES: u64 = 7;
 const WARM_UP_SECONDS: u64 = 20;
 const MEASURED_SECONDS: u64 = 20;
@@ -191,6 +194,14 @@ impl Workload {
                     change(state);
                 }
             });
+            if entry_index.is_multiple_of(JOB_ENTRIES) {
+                self.measure_cost("index jobs", |state| {
+                    let mut job = state.start_index_job()?;
+                    job.run();
+                    state.finish_index_job(&mut job);
+                    Some(())
+                });
+            }
             if let Some(clone) = clone {
                 let store_index = entry_index / 4 % STORE_COUNT;
                 let version = &mut store_versions[store_index as usize];
@@ -235,6 +246,7 @@ fn main() {
     for _ in 0..CLIENT_COUNT {
         apply_command(&mut state, Command::RegisterClient { name: String::new(), lease: Duration::ZERO });
     }
+    state.set_background_indexing(std::env::args().nth(1).is_some_and(|mode| mode == "background"));
     let mut workload = Workload {
         state,
         clients: std::iter::repeat_with(Client::default).take(CLIENT_COUNT).collect(),

@@ -7,7 +7,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet, Vector};
-use logmerge_format::{BlockRef, ClientId, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence, TreeId};
+use logmerge_format::{
+    BlockRef, ClientId, CommitSummary, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence, TreeId,
+};
 use logmerge_rpc::messages::{CommitOutcome, CommitRecord, FenceRecord, SegmentBatch};
 use logmerge_runtime::HashSet;
 use serde::{Deserialize, Serialize};
@@ -258,7 +260,11 @@ impl ClusterState {
         self.clients.registered[&client_id].last_outcome = Some((record.transaction_number, outcome));
         if let CommitOutcome::Applied { tree_id } = outcome {
             self.publish_commit(client_id, tree_id, &record);
-            self.changes.record_commit(client_id, tree_id, record);
+            let CommitRecord { transaction_number, root, sequence, summary, .. } = record;
+            let summary = CommitSummary { entries: summary.entries, sampled_keys: Vec::new() };
+            let rows = Arc::new(log_index::CommitRows { tree_id, root, sequence, summary });
+            self.log_index.insert_commit(&rows);
+            self.changes.record_commit(client_id, transaction_number, rows);
         }
         Ok(outcome)
     }

@@ -50,6 +50,7 @@ pub use self::host_state::{HostState, Registrations};
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
 pub use self::limits::{CutLimit, Limits};
 pub use self::lock_history::{LockGrant, LockHistory, LockHistoryCommand};
+pub use self::log_index::IndexJob;
 use self::placement::{FailureDomains, MIN_GROUP_COUNT, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
 pub use self::placement::{PlacementPlanner, ReconciledEpochs};
@@ -203,7 +204,7 @@ pub struct ClusterState {
     placement: Arc<Placement>,
     clients: clients::Clients,
     trees: trees::LogTrees,
-    log_index: log_index::LogIndex,
+    log_index: log_index::VoterIndex,
     is_merge_paused: bool,
     pub ledger: Ledger,
     pub main_root: Option<NodeRef>,
@@ -246,8 +247,13 @@ impl StateMachine for ClusterState {
     }
 
     fn plan_deferred_change(&self) -> Option<DeferredChange<Self>> {
-        let compaction = self.log_index.plan_compaction()?;
-        Some(Box::new(|state| state.log_index.apply_compaction(compaction)))
+        if self.log_index.is_background() {
+            let mut job = self.log_index.is_queue_full().then(|| self.start_index_job())??;
+            job.run();
+            return Some(Box::new(move |state| state.finish_index_job(&mut job)));
+        }
+        let compaction = self.log_index.tables.plan_compaction()?;
+        Some(Box::new(|state| state.log_index.tables.apply_compaction(compaction)))
     }
 
     fn apply_rollback(&mut self, id_floor: u64) {
@@ -341,7 +347,7 @@ impl ClusterState {
             Command::SetShardLayout(layout) => self.set_shard_layout(layout)?,
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
             Command::SetNeedsDiscardFence(is_needed) => self.needs_discard_fence = is_needed,
-            Command::SweepLogIndex => self.log_index.request_sweep_step(),
+            Command::SweepLogIndex => self.log_index.tables.request_sweep_step(),
             Command::SetLimits(limits) if limits.max_open_batches < 2 => {
                 return Err(format!("max_open_batches is below 2 (limits={limits:?})"));
             }
@@ -360,7 +366,7 @@ impl ClusterState {
 
     /// A clone makes every commit copy the index partitions that it changes, for as long as it lives. This one does not.
     pub fn clone_without_log_index(&self) -> Self {
-        Self { log_index: log_index::LogIndex::default(), ..self.clone() }
+        Self { log_index: Default::default(), ..self.clone() }
     }
 
     fn initialize_map(&mut self, groups: Vec<Vec<StoreId>>, stores: Vec<StoreSpec>) -> Result<(), String> {
@@ -391,8 +397,26 @@ impl ClusterState {
         self.is_merge_paused
     }
 
+    /// Whether a `SweepLogIndex` is due.
     pub fn needs_log_index_sweep(&self) -> bool {
-        self.log_index.needs_sweep()
+        !self.log_index.is_background() && self.log_index.tables.needs_sweep()
+    }
+
+    pub fn is_indexing_in_background(&self) -> bool {
+        self.log_index.is_background()
+    }
+
+    /// Sets whether commits leave the log index to [`IndexJob`]s. That changes no output and no view.
+    pub fn set_background_indexing(&mut self, is_background: bool) {
+        self.log_index.set_background(is_background);
+    }
+
+    pub fn start_index_job(&self) -> Option<IndexJob> {
+        self.log_index.start_job()
+    }
+
+    pub fn finish_index_job(&mut self, job: &mut IndexJob) {
+        self.log_index.finish_job(job);
     }
 
     /// Returns the space that one replica of the live blocks takes on the stores.

@@ -182,7 +182,7 @@ impl ClusterState {
         }
     }
 
-    /// Adds a validated commit to `tree_id`, which is active or the next new id.
+    /// Adds a validated commit to `tree_id`, which is active or the next new id. The caller adds its rows to the log index.
     pub(super) fn extend_tree(&mut self, tree_id: TreeId, client_id: ClientId, record: &CommitRecord) {
         let trees = &mut self.trees;
         let old_stored_bytes = trees.unmerged_totals.stored_bytes;
@@ -210,7 +210,6 @@ impl ClusterState {
             }
         }
         tree.sampled_keys.extend_from_slice(&record.summary.sampled_keys);
-        self.log_index.insert_summary(tree_id, record.sequence, &record.summary);
         trees.unmerged_totals.add_tree(tree);
         let added_bytes = trees.unmerged_totals.stored_bytes.wrapping_sub(old_stored_bytes);
         trees.uncut_stored_bytes = trees.uncut_stored_bytes.wrapping_add(added_bytes);
@@ -274,7 +273,8 @@ impl ClusterState {
     /// Returns the trees of the unretired cuts up to `cut_number`. It scans the log index, so call it on a
     /// clone, outside the state's lock.
     pub fn get_merge_inputs(&self, cut_number: u64) -> Vec<MergeInput> {
-        let key_ranges = self.log_index.compute_key_ranges(self.find_last_tree_id(cut_number));
+        let key_ranges =
+            self.log_index.select_rows(|_| true).compute_key_ranges(self.find_last_tree_id(cut_number));
         let inputs = self.get_log_trees().zip(key_ranges).map(|((tree_id, tree), key_ranges)| {
             let mut sampled_keys = tree.sampled_keys.clone();
             sampled_keys.sort();
@@ -287,7 +287,7 @@ impl ClusterState {
     /// Returns ranges that contain every key of an unmerged tree. It scans the log index.
     pub fn list_tree_key_ranges(&self, tree_id: TreeId) -> Option<Vec<KeyRange>> {
         self.trees.by_id.get(&tree_id)?;
-        self.log_index.compute_key_ranges(tree_id).last()
+        self.log_index.select_rows(|_| true).compute_key_ranges(tree_id).last()
     }
 
     /// Drops the trees of the cuts up to `cut_number` and frees their segments. The main tree must hold their
@@ -304,7 +304,7 @@ impl ClusterState {
             self.trees.frozen_totals.subtract_tree(&tree);
             tree.segment_ids.iter().for_each(|segment_id| self.ledger.free_segment(*segment_id));
         }
-        self.log_index.retire_trees(last_tree_id);
+        self.log_index.tables.retire_trees(last_tree_id);
         for retired_number in self.retired_cut_number() + 1..=cut_number.min(self.trees.last_cut_number) {
             self.trees.cuts.remove(&retired_number);
         }

@@ -41,7 +41,7 @@ impl From<ClusterState> for super::ClusterState {
             placement: std::sync::Arc::new(state.placement.into()),
             clients: state.clients,
             trees: state.trees.into(),
-            log_index: state.log_index.into(),
+            log_index: super::log_index::LogIndex::from(state.log_index).into(),
             is_merge_paused: state.is_merge_paused,
             ledger: state.ledger,
             main_root: state.main_root,

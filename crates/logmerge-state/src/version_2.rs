@@ -39,7 +39,7 @@ impl From<ClusterState> for super::ClusterState {
             placement: state.placement,
             clients: state.clients,
             trees: state.trees,
-            log_index: state.log_index,
+            log_index: state.log_index.into(),
             is_merge_paused: state.is_merge_paused,
             ledger: state.ledger,
             main_root: state.main_root,

@@ -6,6 +6,7 @@ mod context;
 mod digests;
 mod health;
 mod host_state_reader;
+mod indexer;
 mod leader;
 mod limits;
 mod relay;
@@ -88,6 +89,7 @@ struct Node {
     context: ServerContext,
     shard_host: Arc<ShardHost>,
     feed_source: Arc<FeedSource>,
+    index_thread: TaskThread,
     leader: RwLock<Option<Arc<Leader>>>,
     /// Set before `leader`, which waits for the verification of the generation.
     witnesses: RwLock<Weak<Witnesses>>,
@@ -177,6 +179,7 @@ impl Server {
                     .map_err(ServerFailure::StartThread)?,
                 relay_threads: ThreadPool::start(executor, "relay", relay_thread_count)
                     .map_err(ServerFailure::StartThread)?,
+                index_thread: executor.start_thread("index").map_err(ServerFailure::StartThread)?,
                 leader_started: Notify::new(),
                 transport,
                 server_index,
@@ -189,6 +192,10 @@ impl Server {
             tasks.spawn(node.clone().lead_terms(disk));
             tasks.spawn(node.shard_host.clone().run());
             tasks.spawn(node.clone().update_gauges());
+            tasks.spawn_on(
+                indexer::maintain_log_index(node.replica.get_state_reader()),
+                node.index_thread.handle(),
+            );
             let reports = ServerClient::new(node.transport.clone())
                 .repeat_reports(String::new(), move || Some(server_id.into()));
             tasks.spawn(async move { match reports.await {} });

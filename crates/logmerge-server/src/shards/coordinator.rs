@@ -159,15 +159,12 @@ impl ShardCoordinator {
                 Err(NotLeader) => ControlResponse::Unavailable,
             },
             LeaderRequest::GetView(ViewRequest { shard_id, host_id, min_index, ranges, max_name_count }) => {
-                let build_view = move |state: &ClusterState| {
-                    state.shard_map().get_shard(shard_id).filter(|shard| shard.host.id == host_id)?;
-                    Some(ControlResponse::View(state.build_view(&ranges, max_name_count)))
-                };
-                self.leadership
-                    .state()
-                    .read_at(min_index, build_view)
-                    .await
-                    .unwrap_or(ControlResponse::Unavailable)
+                // The view scans the queued commits, which must not delay the next ones.
+                let state = self.leadership.state().read_at(min_index, ClusterState::clone).await;
+                let shard = state.shard_map().get_shard(shard_id).filter(|shard| shard.host.id == host_id);
+                shard.map_or(ControlResponse::Unavailable, |_| {
+                    ControlResponse::View(state.build_view(&ranges, max_name_count))
+                })
             }
             LeaderRequest::GetIndexPage(request) => {
                 let state = self.leadership.state().read_at(request.min_index, ClusterState::clone).await;

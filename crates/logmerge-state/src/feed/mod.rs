@@ -14,28 +14,19 @@ mod shard_server_state;
 use std::sync::Arc;
 
 use logmerge_format::{ClientId, CommitSummary, HybridTime, NodeRef, Sequence, SummaryEntry, TreeId};
-use logmerge_rpc::messages::{CommitRecord, HostId, ShardId, ShardMap};
+use logmerge_rpc::messages::{HostId, ShardId, ShardMap};
 use serde::{Deserialize, Serialize};
 
 pub use self::shard_server_state::ShardServerState;
-use crate::log_index::{InodeInterval, PageCursor, RowPage};
+use crate::log_index::{CommitRows, InodeInterval, PageCursor, RowPage};
 use crate::{ClusterState, HostState, ShardServers};
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-struct CommitRows {
-    tree_id: TreeId,
-    root: NodeRef,
-    sequence: Sequence,
-    /// Without sampled keys.
-    summary: CommitSummary,
-}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 enum FeedEvent {
     Commit {
         client_id: ClientId,
         transaction_number: u64,
-        rows: Option<CommitRows>,
+        rows: Option<Arc<CommitRows>>,
     },
     RegisterClient(ClientId),
     FenceClient(ClientId),
@@ -74,11 +65,8 @@ impl ChangeRecorder {
         self.record_event(FeedEvent::FenceClient(client_id));
     }
 
-    pub fn record_commit(&mut self, client_id: ClientId, tree_id: TreeId, record: CommitRecord) {
-        let CommitRecord { transaction_number, root, sequence, summary, .. } = record;
-        let summary = CommitSummary { entries: summary.entries, sampled_keys: Vec::new() };
-        let rows = Some(CommitRows { tree_id, root, sequence, summary });
-        self.record_event(FeedEvent::Commit { client_id, transaction_number, rows });
+    pub fn record_commit(&mut self, client_id: ClientId, transaction_number: u64, rows: Arc<CommitRows>) {
+        self.record_event(FeedEvent::Commit { client_id, transaction_number, rows: Some(rows) });
     }
 }
 
@@ -93,7 +81,7 @@ pub struct EntryChanges {
 impl EntryChanges {
     pub fn estimate_memory_bytes(&self) -> u64 {
         let estimate_event = |event: &FeedEvent| match event {
-            FeedEvent::Commit { rows: Some(rows), .. } => size_of_val(&*rows.summary.entries),
+            FeedEvent::Commit { rows: Some(rows), .. } => rows.size_bytes() as usize,
             FeedEvent::SetShardMap(map) => size_of_val(&*map.shards),
             _ => 0,
         };
@@ -136,7 +124,7 @@ impl FeedFilter {
         }
         let events = entries.iter().flat_map(|entry| &entry.events).map(|event| match *event {
             FeedEvent::Commit { client_id, transaction_number, ref rows } => {
-                let rows = rows.as_ref().and_then(|rows| self.select_rows(rows));
+                let rows = rows.as_ref().and_then(|rows| self.select_rows(rows)).map(Arc::new);
                 FeedEvent::Commit { client_id, transaction_number, rows }
             }
             _ => event.clone(),
@@ -179,7 +167,7 @@ impl ClusterState {
     fn get_watched_values(&self) -> WatchedValues {
         WatchedValues {
             main_root: self.main_root,
-            last_retired_tree_id: self.log_index.last_retired_tree_id(),
+            last_retired_tree_id: self.log_index.tables.last_retired_tree_id(),
             map_index: self.shard_map.raft_index,
             shard_server_version: self.shard_servers.get_version(),
         }
@@ -217,7 +205,10 @@ impl ClusterState {
     pub fn read_index_page(&self, request: PageRequest) -> Option<IndexPage> {
         let mut shards = iter_hosted_shards(&self.shard_map, request.host_id);
         let (_, interval) = shards.find(|(shard_id, _)| *shard_id == request.shard_id)?;
-        let rows = self.log_index.read_page(&interval, request.cursor);
+        let rows = self
+            .log_index
+            .select_rows(|inodes| interval.overlaps_inodes(inodes))
+            .read_page(&interval, request.cursor);
         let roots =
             rows.list_tree_ids().into_iter().map(|tree_id| (tree_id, self.trees.by_id[&tree_id].root));
         Some(IndexPage { request, applied_index: self.applied_index, roots: roots.collect(), rows })

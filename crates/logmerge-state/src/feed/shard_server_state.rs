@@ -9,7 +9,7 @@ use logmerge_rpc::messages::{HostId, ShardId, ShardMap, View};
 use logmerge_runtime::HashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{CommitRows, FeedEvent, FeedUpdate, IndexPage, PageRequest, iter_hosted_shards};
+use super::{FeedEvent, FeedUpdate, IndexPage, PageRequest, iter_hosted_shards};
 use crate::log_index::{Compaction, InodeInterval, LogIndex, PageCursor};
 use crate::{ClusterState, HostState, ShardServers};
 
@@ -61,7 +61,7 @@ impl ShardServerState {
             main_root: state.main_root,
             ..Self::default()
         };
-        part.log_index.retire_trees(state.log_index.last_retired_tree_id());
+        part.log_index.retire_trees(state.log_index.tables.last_retired_tree_id());
         part.set_shard_map(state.shard_map.clone());
         part
     }
@@ -77,9 +77,9 @@ impl ShardServerState {
                         *numbers = if is_consecutive { *numbers.start() } else { transaction_number }
                             ..=transaction_number;
                     });
-                    if let Some(CommitRows { tree_id, root, sequence, summary }) = rows {
-                        self.roots.insert(tree_id, TreeRoot { root, applied_index });
-                        self.log_index.insert_summary(tree_id, sequence, &summary);
+                    if let Some(rows) = rows {
+                        self.roots.insert(rows.tree_id, TreeRoot { root: rows.root, applied_index });
+                        self.log_index.insert_summary(rows.tree_id, rows.sequence, &rows.summary);
                     }
                 }
                 FeedEvent::RegisterClient(client_id) => {
@@ -182,13 +182,14 @@ impl ShardServerState {
             format!("{:?}", (counters, main_root, state.shard_map(), state.shard_servers(), clients))
         };
         let actual_values = describe(self, self.main_root, &self.log_index);
-        let expected_values = describe(expected, expected.main_root, &expected.log_index);
+        let expected_index = expected.log_index.select_rows(|_| true);
+        let expected_values = describe(expected, expected.main_root, &expected_index);
         if actual_values != expected_values {
             return Some(format!("values differ (expected={expected_values}, actual={actual_values})"));
         }
         let mut complete_shards = self.shards.iter().filter(|(_, shard)| shard.next_page.is_none());
         complete_shards.find_map(|(shard_id, shard)| {
-            let difference = self.log_index.find_row_difference(&expected.log_index, &shard.interval)?;
+            let difference = self.log_index.find_row_difference(&expected_index, &shard.interval)?;
             Some(format!("{difference} (shard_id={})", shard_id.0))
         })
     }

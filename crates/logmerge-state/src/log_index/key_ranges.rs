@@ -26,7 +26,7 @@ fn append_span(spans: &mut Vec<InodeSpan>, span: InodeSpan) {
 impl LogIndex {
     /// For each unretired tree up to `last_tree_id`, in id order, returns sorted and disjoint ranges that
     /// contain all its keys. Scans every row except the names and times.
-    pub fn compute_key_ranges(&self, last_tree_id: TreeId) -> impl Iterator<Item = Vec<KeyRange>> {
+    pub fn compute_key_ranges(&self, last_tree_id: TreeId) -> impl Iterator<Item = Vec<KeyRange>> + use<> {
         let first_tree_id = self.last_retired_tree_id.0 + 1;
         let tree_count = last_tree_id.0.saturating_sub(self.last_retired_tree_id.0) as usize;
         let mut spans_by_tree: Vec<[Vec<InodeSpan>; 4]> = vec![Default::default(); tree_count];

@@ -18,6 +18,7 @@ mod table;
 mod tests;
 pub(super) mod version_1;
 mod view;
+mod voter_index;
 
 use std::ops::RangeInclusive;
 
@@ -31,6 +32,8 @@ pub(crate) use self::inode_interval::InodeInterval;
 pub(crate) use self::page::{PageCursor, RowPage};
 use self::run::{Row, RowKey};
 use self::table::{Retention, Rewrite, Table};
+pub use self::voter_index::IndexJob;
+pub(crate) use self::voter_index::{CommitRows, VoterIndex};
 
 /// A 56-byte entry in a map node that is 60% full.
 const TIME_ENTRY_BYTES: u64 = 96;
@@ -127,14 +130,19 @@ impl LogIndex {
 
     /// Records a commit whose `summary` passed [`check_summary`], and requests its share of the sweep.
     pub fn insert_summary(&mut self, tree_id: TreeId, sequence: Sequence, summary: &CommitSummary) {
+        self.insert_entries(summary.entries.iter().map(|entry| (tree_id, sequence, entry)));
+    }
+
+    /// Each entry comes with the tree and the sequence of its commit.
+    fn insert_entries<'a>(&mut self, entries: impl Iterator<Item = (TreeId, Sequence, &'a SummaryEntry)>) {
         let mut rows: [SmallVec<[Row; 32]>; TABLE_COUNT] = std::array::from_fn(|_| SmallVec::new());
-        let build_row = |inode: InodeNumber, fingerprint, sequence| Row {
-            inode: inode.0,
-            fingerprint,
-            tree_id: tree_id.0,
-            sequence,
-        };
-        for entry in &summary.entries {
+        entries.for_each(|(tree_id, sequence, entry)| {
+            let build_row = |inode: InodeNumber, fingerprint, sequence| Row {
+                inode: inode.0,
+                fingerprint,
+                tree_id: tree_id.0,
+                sequence,
+            };
             match *entry {
                 SummaryEntry::Inodes(_) | SummaryEntry::FilteredInodes(..) => {
                     let (run, filter) = entry.get_inodes().expect("both variants have inodes");
@@ -167,7 +175,7 @@ impl LogIndex {
                     }
                 }
             }
-        }
+        });
         self.tables.iter_mut().zip(&mut rows).for_each(|(table, rows)| table.insert_rows(rows));
         self.request_sweep(rows.iter().map(SmallVec::len).sum::<usize>() * SWEPT_ROWS_PER_ADDED_ROW);
     }
@@ -257,6 +265,7 @@ impl LogIndex {
             self.explicit_times_bytes -= entry.size_bytes();
         }
         self.sweep = compaction.sweep;
+        self.request_sweep(0);
     }
 
     /// For an index that has no concurrent reader.

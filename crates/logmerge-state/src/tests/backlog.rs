@@ -40,7 +40,7 @@ fn commit_and_view_costs_are_logarithmic_up_to_100_000_trees_and_the_backlog_ret
     assert_eq!(view.log_roots.len(), 1);
 
     state.retire_cuts(CUT_COUNT);
-    while state.log_index.needs_sweep() {
+    while state.needs_log_index_sweep() {
         state.apply_next_command(Command::SweepLogIndex);
     }
     assert_eq!((state.get_backlog_status(), state.get_used_bytes()), (Default::default(), 0));

@@ -1,4 +1,5 @@
-//! Compares the views of a shard server with a voter's, while shards move and updates and pages arrive late.
+//! Compares the views of a shard server with a voter's, while shards move and updates and pages arrive late. The pages come
+//! from a voter that sometimes indexes in the background, whose views are compared too.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -39,6 +40,10 @@ fn choose_item(random: &mut StdRng, sequence: u64) -> Item {
 struct Model {
     random: StdRng,
     voter: ClusterState,
+    /// Has the commands of `voter`, with the job that it has started, if any.
+    background_voter: (ClusterState, Option<IndexJob>),
+    /// Of `background_voter`, after its latest entries.
+    page_sources: VecDeque<ClusterState>,
     /// The voter's state after each entry that the shard server may still apply or have, by index.
     history: BTreeMap<u64, ClusterState>,
     /// By tree id and the block index of the root, the keys that the commit changed.
@@ -62,6 +67,8 @@ impl Model {
         assert!(voter.take_changes().is_none());
         Self {
             random: StdRng::seed_from_u64(seed),
+            background_voter: (voter.clone(), None),
+            page_sources: [voter.clone()].into(),
             history: [(voter.applied_index, voter.clone())].into(),
             commits: BTreeMap::new(),
             clients: (1..=CLIENT_COUNT).map(|id| (ClientId(id), (0, None))).collect(),
@@ -74,23 +81,46 @@ impl Model {
         }
     }
 
+    fn apply_command(&mut self, command: Command) -> Output {
+        self.background_voter.0.apply_next_command(command.clone());
+        self.voter.apply_next_command(command)
+    }
+
+    fn run_indexer_step(&mut self) {
+        let (state, running_job) = &mut self.background_voter;
+        match running_job.take() {
+            Some(mut job) => {
+                job.run();
+                state.finish_index_job(&mut job);
+            }
+            None if self.random.random_bool(0.2) => {
+                state.set_background_indexing(self.random.random_bool(0.8))
+            }
+            None => *running_job = state.start_index_job(),
+        }
+        if self.random.random_bool(0.05) {
+            *state = copy_through_snapshot(state);
+        }
+    }
+
     fn commit_items(&mut self) {
         let client_id = ClientId(self.random.random_range(1..=CLIENT_COUNT));
         let (last_number, tree) = self.clients[&client_id];
         let tree = tree.filter(|(tree_id, _)| *tree_id > self.voter.last_finalized_tree_id());
         let root = match tree {
             Some((_, id)) => build_root(id.segment_id, id.block_index + 1),
-            None => build_root(
-                SegmentId(self.voter.ledger.allocate_segments(Writer::Client(client_id), 1).start),
-                0,
-            ),
+            None => {
+                let output = self.apply_command(Command::AllocateSegments { client_id });
+                let Output::Segments(batch) = output else { panic!("output={output:?}") };
+                build_root(SegmentId(batch.start), 0)
+            }
         };
         let mut record = self.voter.build_record(last_number + 1, tree.map(|tree| tree.0), root);
         let item_count = *[1, 2, 40].choose(&mut self.random).unwrap();
         let items = (0..item_count).map(|_| choose_item(&mut self.random, record.sequence));
         let items = BTreeMap::from_iter(items.map(|item| (item.key.clone(), item)));
         record.summary = CommitSummary::from_items(&Vec::from_iter(items.values().cloned()));
-        let output = self.voter.apply_next_command(Command::Commit { client_id, record });
+        let output = self.apply_command(Command::Commit { client_id, record });
         let Output::Committed(CommitOutcome::Applied { tree_id }) = output else {
             panic!("output={output:?}")
         };
@@ -116,22 +146,23 @@ impl Model {
             layout.remove(&start);
         }
         layout.entry(ShardKey::default()).or_insert(host);
-        assert_eq!(
-            self.voter.apply_next_command(Command::SetShardLayout(Vec::from_iter(layout))),
-            Output::Done
-        );
+        assert_eq!(self.apply_command(Command::SetShardLayout(Vec::from_iter(layout))), Output::Done);
     }
 
     fn apply_entry(&mut self) {
         for _ in 0..self.random.random_range(1..4) {
             match self.random.random_range(0..40) {
-                0 => self.voter.retire_cuts(self.voter.retired_cut_number() + 1),
-                1 | 2 => drop(self.voter.apply_next_command(Command::MakeCut)),
+                0 => [&mut self.voter, &mut self.background_voter.0]
+                    .into_iter()
+                    .for_each(|state| state.retire_cuts(state.retired_cut_number() + 1)),
+                1 | 2 => drop(self.apply_command(Command::MakeCut)),
                 3..6 => self.change_map(),
                 _ => self.commit_items(),
             }
         }
-        self.voter.apply_next_command(Command::SweepLogIndex);
+        self.apply_command(Command::SweepLogIndex);
+        self.page_sources.push_front(self.background_voter.0.clone());
+        self.page_sources.truncate(3);
         self.unsent_changes
             .push_back((self.voter.applied_index, Arc::new(self.voter.take_changes().unwrap())));
         self.history.insert(self.voter.applied_index, self.voter.clone());
@@ -152,11 +183,12 @@ impl Model {
             }
             35..65 => {
                 // Any voter may answer, even one that lags.
-                let state = self.history.values().rev().take(3).choose(&mut self.random).unwrap();
+                let state = self.page_sources.iter().choose(&mut self.random).unwrap();
                 let page = self.part.get_page_request().and_then(|request| state.read_index_page(request));
                 self.pages.extend(page.as_ref().map(copy_through_snapshot));
             }
-            65..97 if !self.pages.is_empty() => {
+            65..69 => self.run_indexer_step(),
+            69..97 if !self.pages.is_empty() => {
                 self.part.insert_page(self.pages.swap_remove(self.random.random_range(0..self.pages.len())));
             }
             _ => self.part.request_sweep_step(),
@@ -201,6 +233,9 @@ impl Model {
             _ => KeyRange::for_key(choose_name(&mut self.random)),
         };
         let (voter, ranges) = (&self.history[&self.part.applied_index()], std::slice::from_ref(&range));
+        let [expected, actual] = [&self.voter, &self.background_voter.0]
+            .map(|state| self.describe_view(&state.build_view(ranges, usize::MAX >> 8), &range));
+        assert_eq!(actual, expected, "range={range:?}");
         let Some(actual) = self.part.try_build_view(ranges, usize::MAX >> 8) else {
             let get_host_id = |(shard_id, _)| voter.shard_map.get_shard(shard_id).unwrap().host.id;
             let is_own_range = voter.shard_map.split_range(&range).map(get_host_id).eq([HOST_ID]);
@@ -231,6 +266,10 @@ fn shard_server_builds_the_views_of_a_voter_or_none() {
             if step_index % 50 == 0 {
                 let voter = &model.history[&model.part.applied_index()];
                 assert_eq!(model.part.find_difference(voter), None, "seed={seed}");
+                assert_eq!(
+                    model.background_voter.0.get_merge_inputs(u64::MAX),
+                    model.voter.get_merge_inputs(u64::MAX)
+                );
             }
         }
     }
@@ -241,7 +280,7 @@ fn shard_server_builds_the_views_of_a_voter_or_none() {
 fn comparison_finds_a_row_that_the_feed_has_omitted() {
     let mut model = Model::new(0);
     let layout = vec![(ShardKey::default(), HostSpec { id: HOST_ID, address: String::new() })];
-    model.voter.apply_next_command(Command::SetShardLayout(layout));
+    model.apply_command(Command::SetShardLayout(layout));
     model.voter.take_changes();
     model.part = ShardServerState::from_voter_state(&model.voter, HOST_ID);
     model.part.insert_page(model.voter.read_index_page(model.part.get_page_request().unwrap()).unwrap());

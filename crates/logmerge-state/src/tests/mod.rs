@@ -63,7 +63,9 @@ impl ClusterState {
 
     fn apply_next_command(&mut self, command: Command) -> Output {
         let output = self.apply(self.applied_index + 1, copy_through_snapshot(&command));
-        self.log_index.run_compactions();
+        while let Some(change) = self.plan_deferred_change() {
+            change(self);
+        }
         output
     }
 
