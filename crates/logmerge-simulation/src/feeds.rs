@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use crate::LEASE;
 
 /// Panics on a difference.
-pub(crate) async fn compare_states_forever(cluster: &TestCluster) -> ! {
+pub async fn compare_states_forever(cluster: &TestCluster) -> ! {
     let mut compared_indexes = BTreeMap::new();
     loop {
         sleep(LEASE / 100).await;

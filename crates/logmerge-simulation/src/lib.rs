@@ -34,6 +34,7 @@ use tokio::time::{sleep, timeout};
 pub use self::checks::{assert_clean_and_reclaimable, assert_fsck_clean, connect_client, remove_contents};
 use self::clients::Clients;
 use self::faults::FaultInjector;
+pub use self::feeds::compare_states_forever;
 pub use self::fences::run_fence_seed;
 pub use self::history::History;
 use self::options::{can_fill_stores, choose_value, generate_options, generate_process_settings};
@@ -101,7 +102,7 @@ fn run_seed_with_settings(seed: u64, modify_settings: impl FnOnce(&mut Settings)
         tokio::select! {
             biased;
             never = history.shortages.sample_forever(scheduler, cluster) => never,
-            never = feeds::compare_states_forever(cluster) => never,
+            never = compare_states_forever(cluster) => never,
             report = Box::pin(run_phases(simulation, seed, random)) => report,
         }
     })

@@ -3,6 +3,7 @@
 mod admission;
 mod directory_moves;
 mod disks;
+mod feeds;
 mod merging;
 mod outages;
 mod progress;
