@@ -74,17 +74,11 @@ impl FileSystem {
 
     /// Applies `changes` atomically, and returns the new attributes.
     pub async fn set_attributes(&self, inode: InodeNumber, changes: AttributeChanges) -> Result<Attributes> {
-        self.report_to_truncation(&changes)?;
         self.modify_inode(inode, None, |operation, inode| {
             let changes = self.check_attribute_changes(operation, inode, changes)?;
             inode.apply_changes(operation, self, &changes)
         })
         .await
-    }
-
-    /// Fails if `changes` sets a size, and a [removal](crate::losses::LossTracker::report_to_removal) would fail.
-    pub(crate) fn report_to_truncation(&self, changes: &AttributeChanges) -> Result<()> {
-        changes.size_bytes.map_or(Ok(()), |_| self.shared.losses.report_to_removal(self.caller.uid))
     }
 
     /// Applies `modify` to an inode that has no pending truncation, and stores it. A truncation that `modify`

@@ -365,7 +365,6 @@ impl File {
     /// Like [`FileSystem::set_attributes`], and the handle fails if the change is lost.
     pub async fn set_attributes(&self, changes: AttributeChanges) -> Result<Attributes> {
         let caller = self.to_file_system();
-        caller.report_to_truncation(&changes)?;
         self.modify_inode(|operation, inode| inode.apply_changes(operation, &caller, &changes)).await
     }
 
@@ -393,7 +392,6 @@ impl File {
     /// Deallocates a range, which then reads as zeros. The size is unchanged. Atomic for each 64 MiB of data.
     pub async fn punch_hole(&self, offset: u64, length: u64) -> Result<()> {
         let end = compute_end(offset, length)?;
-        self.description.shared.losses.report_to_removal(self.to_file_system().caller.uid)?;
         let mut resume_offset = Some(offset);
         while let Some(start) = resume_offset {
             let zero_batch = |operation: &mut Operation<'_>, inode: &mut Inode| {
@@ -449,7 +447,9 @@ impl File {
     pub async fn sync(&self) -> Result<Sequence> {
         let file_system = self.to_file_system();
         let result = file_system.sync_inode(self.inode()).await;
-        let sequence = self.report_writeback_error().and(result)?;
+        let refusal_result =
+            self.description.shared.refusals.report_failed_writeback(&self.description.status);
+        let sequence = self.report_writeback_error().and(refusal_result).and(result)?;
         if file_system.fence_count() > 0 {
             // Only the inode shows whether the creation of a file that was never written is lost.
             self.inspect_inode(|_, _| Ok(())).await?;

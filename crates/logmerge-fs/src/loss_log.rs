@@ -1,4 +1,4 @@
-//! Names in the log what a fence has lost.
+//! Names in the log what a fence or a failed writeback has lost.
 
 use std::collections::BTreeSet;
 use std::ffi::OsStr;
@@ -52,6 +52,10 @@ impl Shared {
 
     pub fn log_lost_pages(&self, inode: InodeNumber) {
         tracing::error!(path = ?self.describe_inode(inode), "a fence has discarded stores through a mapping");
+    }
+
+    pub fn log_failed_writeback(&self, inode: InodeNumber, error: &crate::Error) {
+        tracing::error!(path = ?self.describe_inode(inode), %error, "a failed writeback has discarded stores through a mapping");
     }
 
     pub fn log_lost_locks(&self, locks: &[AdvisoryLock]) {

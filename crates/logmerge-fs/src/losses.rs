@@ -3,9 +3,7 @@
 //! The next commit of each caller, and the next `fsync` of each inode, that lost a change fails once. One thread can sync what
 //! another has written. So until a uid that lost a change is [resumed](crate::refusals), that holds for each of its callers.
 //!
-//! A writeback that fails without a fence refuses no uid, since a full file system needs removals. But a program that has closed
-//! its mapped file has no call left on it that could fail. So until a call on that file reports the error, one removal, rename or
-//! truncation by each uid that can have made the store reports it.
+//! A writeback that fails without a fence is reported once to a call on its file, and [refuses](crate::refusals) its uids.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -109,8 +107,6 @@ pub(crate) struct LossTracker {
     thread_changes: ThreadLocal<CachePadded<Mutex<Vec<ThreadChanges>>>>,
     /// Those that no call on their file has reported.
     failed_writebacks: RwLock<BTreeMap<InodeNumber, FailedWriteback>>,
-    /// By uid, the inodes of `failed_writebacks` that have yet to fail one of its removals. Locked after `failed_writebacks`.
-    removal_reports: RwLock<BTreeMap<u32, BTreeSet<InodeNumber>>>,
 }
 
 impl LossTracker {
@@ -198,40 +194,13 @@ impl LossTracker {
         unreported.map_or_else(TransactionHandle::create_lost, |changes| changes.transaction.clone())
     }
 
-    /// Records that a writeback of `inode` has failed without a fence. One removal by each of `uids` will report it.
-    pub fn record_failed_writeback(&self, inode: InodeNumber, error: Error, uids: &[u32]) {
+    /// Records that a writeback of `inode` has failed without a fence.
+    pub fn record_failed_writeback(&self, inode: InodeNumber, error: Error) {
         let mut failed_writebacks = self.failed_writebacks.write();
-        if failed_writebacks.len() >= MAX_SUBJECT_COUNT
-            && let Some((forgotten_inode, _)) = failed_writebacks.pop_first()
-        {
-            self.cancel_removal_reports(forgotten_inode);
+        if failed_writebacks.len() >= MAX_SUBJECT_COUNT {
+            failed_writebacks.pop_first();
         }
         failed_writebacks.insert(inode, FailedWriteback { error, is_reported_by_syncfs: false });
-        for uid in uids {
-            self.removal_reports.write().entry(*uid).or_default().insert(inode);
-        }
-    }
-
-    fn cancel_removal_reports(&self, inode: InodeNumber) {
-        self.removal_reports.write().retain(|_, inodes| {
-            inodes.remove(&inode);
-            !inodes.is_empty()
-        });
-    }
-
-    pub fn has_removal_report(&self, uid: u32) -> bool {
-        self.removal_reports.read().get(&uid).is_some_and(|inodes| !inodes.is_empty())
-    }
-
-    /// Call it before `uid` removes, renames or truncates. Fails once for each file with an unreported failed writeback of `uid`,
-    /// since each can be the output of another job.
-    pub fn report_to_removal(&self, uid: u32) -> Result<()> {
-        if !self.has_removal_report(uid) {
-            return Ok(());
-        }
-        let failed_writebacks = self.failed_writebacks.read();
-        let inode = self.removal_reports.write().get_mut(&uid).and_then(BTreeSet::pop_first);
-        inode.map_or(Ok(()), |inode| Err(failed_writebacks[&inode].error.clone()))
     }
 
     pub fn has_failed_writeback(&self, inode: InodeNumber) -> bool {
@@ -243,9 +212,7 @@ impl LossTracker {
         if !self.has_failed_writeback(inode) {
             return Ok(());
         }
-        let mut failed_writebacks = self.failed_writebacks.write();
-        self.cancel_removal_reports(inode);
-        failed_writebacks.remove(&inode).map_or(Ok(()), |writeback| Err(writeback.error))
+        self.failed_writebacks.write().remove(&inode).map_or(Ok(()), |writeback| Err(writeback.error))
     }
 
     /// Fails if `caller` or `inode` has a lost change that has not been reported.

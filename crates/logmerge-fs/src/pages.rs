@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::handle_status::HandleStatus;
 use crate::inode::Inode;
-use crate::refusals::Refusals;
+use crate::refusals::{FailedWriteback, Refusals};
 use crate::{Bytes, Caller, Error, ErrorKind, File, FileSystem, Result, Timestamp, WriteMode};
 
 /// The threads remembered for one handle (I12). Past it, only the threads of further mappers are added, up to twice as many.
@@ -115,15 +115,20 @@ impl PageWriters {
             .collect()
     }
 
-    /// Fails if a store into a page of `inode` may be a refused change.
-    fn check_no_refusal(&self, inode: InodeNumber, refusals: &Refusals) -> Result<()> {
+    /// Fails if a store into a page of `inode` may be a change that `check_uid` refuses.
+    fn check_no_refusal(
+        &self,
+        inode: InodeNumber,
+        refusals: &Refusals,
+        check_uid: fn(&Refusals, u32) -> Result<()>,
+    ) -> Result<()> {
         if !refusals.is_active() {
             return Ok(());
         }
         refusals.check_inode(inode)?;
         let mut table = self.table.lock();
         let mut callers = table.iter_writers(inode, u64::MAX).flat_map(|writer| writer.iter_callers());
-        callers.try_for_each(|caller| refusals.check_uid(caller.uid))
+        callers.try_for_each(|caller| check_uid(refusals, caller.uid))
     }
 
     /// Whether a modified page of `inode` must be from a failed handle.
@@ -175,6 +180,17 @@ impl FileSystem {
         table.inodes.iter().filter(|(_, entry)| entry.may_be_mapped).map(|(inode, _)| *inode).collect()
     }
 
+    /// Runs `write_back`, which must write back and commit every earlier store through a mapping, if there can be any. Until then,
+    /// a replay compares the answers that may have followed such a store. Calls must not overlap.
+    pub async fn run_writeback_round(&self, write_back: impl Future<Output = ()>) {
+        let client = &self.shared.client;
+        if client.start_writeback_round() {
+            self.list_mapped_inodes().into_iter().for_each(|inode| client.record_mapped_file(inode));
+            write_back.await;
+            client.finish_writeback_round();
+        }
+    }
+
     /// Of the 16 mapped files that were last read or written back, those that `mapper_id` uses.
     pub fn list_recently_mapped_inodes(&self, mapper_id: MapperId) -> Vec<InodeNumber> {
         let table = self.shared.page_writers.table.lock();
@@ -217,7 +233,14 @@ impl File {
     /// modify them.
     pub async fn read_pages(&self, offset: u64, length: usize, mode: LockMode) -> Result<Vec<Bytes>> {
         let shared = &self.description.shared;
-        let check_no_refusal = || shared.page_writers.check_no_refusal(self.inode(), &shared.refusals);
+        // After a failed writeback, a job must get to its `msync` without `SIGBUS`. Its further writebacks are refused.
+        let check_no_refusal = || {
+            shared.page_writers.check_no_refusal(
+                self.inode(),
+                &shared.refusals,
+                Refusals::check_uid_after_fence,
+            )
+        };
         self.read_slices_if(offset, length, mode, check_no_refusal).await
     }
 
@@ -229,7 +252,8 @@ impl File {
         let mapper_id = is_page_writer.then(get_mapper_id);
         let mut table = page_writers.table.lock();
         let Some(entry) = table.inodes.get_mut(&self.inode()) else { return };
-        if !std::mem::replace(&mut entry.may_be_mapped, true) {
+        let is_newly_mapped = !std::mem::replace(&mut entry.may_be_mapped, true);
+        if is_newly_mapped {
             page_writers.mapped_inode_count.fetch_add(1, Ordering::SeqCst);
         }
         let is_this_handle = |writer: &&mut PageWriter| Arc::ptr_eq(&writer.status, &self.description.status);
@@ -243,6 +267,10 @@ impl File {
             }
         }
         table.mark_recent(self.inode());
+        drop(table);
+        if is_newly_mapped {
+            file_system.shared.client.record_mapped_file(self.inode());
+        }
     }
 
     /// Records that `transaction` has a writeback of pages that were read at `fence_count`.
@@ -269,12 +297,17 @@ impl File {
         let mut table = shared.page_writers.table.lock();
         let mut writers = Vec::from_iter(table.iter_writers(inode, fence_count));
         if self.has_valid_pages(fence_count) {
-            // A mapping that keeps storing must not keep its uid from freeing space, so a handle's repeated error fails no removal.
-            let (is_first_for_inode, mut uids) = (!shared.losses.has_failed_writeback(inode), Vec::new());
+            // A mapping that keeps storing must not undo a resume, so a handle's repeated error refuses nobody.
+            let (is_first_for_inode, mut refused) = (!shared.losses.has_failed_writeback(inode), Vec::new());
             for writer in &writers {
                 let is_first_for_handle = writer.status.record_writeback_error(error.clone());
                 if is_first_for_handle || is_first_for_inode {
-                    uids.extend(writer.iter_callers().map(|caller| caller.uid));
+                    let uids = writer.iter_callers().map(|caller| caller.uid).collect();
+                    refused.push(FailedWriteback {
+                        handle: writer.status.clone(),
+                        uids,
+                        error: error.clone(),
+                    });
                 }
             }
             // The pages are about to revert, and a program that uses them as shared memory checks neither `msync` nor `close`.
@@ -288,7 +321,13 @@ impl File {
                     writer.has_reverted_pages = true;
                 }
             }
-            return shared.losses.record_failed_writeback(inode, error.clone(), &uids);
+            shared.losses.record_failed_writeback(inode, error.clone());
+            drop(table);
+            if !refused.is_empty() {
+                shared.log_failed_writeback(inode, error);
+                shared.refusals.add_failed_writebacks(refused);
+            }
+            return;
         }
         writers.iter().for_each(|writer| writer.status.mark_failed());
         let mut callers = Vec::from_iter(writers.iter().flat_map(|writer| writer.iter_callers()));
@@ -324,7 +363,7 @@ impl File {
             && (self.to_file_system().fence_count() == 0
                 || !shared.page_writers.has_only_failed_writers(self.inode()))
         {
-            return shared.page_writers.check_no_refusal(self.inode(), &shared.refusals);
+            return shared.page_writers.check_no_refusal(self.inode(), &shared.refusals, Refusals::check_uid);
         }
         let message = format!("a fence has invalidated the modified pages (inode={})", self.inode());
         Err(Error::with_kind(ErrorKind::Fenced, message))

@@ -1,4 +1,4 @@
-//! A uid that lost something in a fence changes nothing through this client.
+//! A uid that lost something in a fence or a writeback changes nothing through this client.
 //!
 //! Unlike a crash, a fence leaves programs running. Any later change may depend on what was lost, as `rm a` does on `cp a b`, and
 //! any process of that uid may make it. So all of the uid's changes are **refused**:
@@ -6,10 +6,13 @@
 //! - After a lost advisory lock, until that is unlocked or closed. Everyone's reads and writes of its inode fail too, since the
 //!   kernel's pages are shared with the holder.
 //! - After a lost operation or a changed answer, until the uid is **resumed**. No timeout would be sound.
+//! - After a failed writeback of a mapping's pages, until a sync of that handle has reported it, or the uid is resumed. The job may
+//!   have no call left on that file, and few check the result of `close`.
 //!
-//! A refusal starts before the first operation that follows the fence, and is checked inside each operation.
+//! A refusal starts before the first operation that follows the fence or the writeback, and is checked inside each operation.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use logmerge_client::{AdvisoryLock, Client};
@@ -19,7 +22,15 @@ use logmerge_runtime::LabeledGauges;
 use parking_lot::{Mutex, RwLock};
 
 use crate::file_system::Shared;
+use crate::handle_status::HandleStatus;
 use crate::{Error, ErrorKind, FileSystem, Result};
+
+/// Stores through the mappings of `handle` that have been discarded.
+pub(crate) struct FailedWriteback {
+    pub handle: Arc<HandleStatus>,
+    pub uids: BTreeSet<u32>,
+    pub error: Error,
+}
 
 #[derive(Default)]
 struct RefusalTable {
@@ -27,10 +38,18 @@ struct RefusalTable {
     until_resumed: BTreeSet<Refusal>,
     /// By uid. No set is empty.
     lost_locks: BTreeMap<u32, AdvisoryLockSet>,
+    /// Those that no sync has reported. A refused uid opens no further handle for mappings (I12).
+    failed_writebacks: Vec<FailedWriteback>,
 }
 
 impl RefusalTable {
     fn iter_refusals(&self) -> impl Iterator<Item = Refusal> {
+        let uids = self.failed_writebacks.iter().flat_map(|writeback| &writeback.uids);
+        self.iter_fence_refusals()
+            .chain(uids.map(|&uid| Refusal { uid, reason: RefusalReason::FailedWriteback }))
+    }
+
+    fn iter_fence_refusals(&self) -> impl Iterator<Item = Refusal> {
         let for_locks = self.lost_locks.keys().map(|&uid| Refusal { uid, reason: RefusalReason::LostLock });
         self.until_resumed.iter().copied().chain(for_locks)
     }
@@ -111,9 +130,46 @@ impl Refusals {
         }
     }
 
-    /// Fails if the changes of `uid` are refused.
+    pub fn add_failed_writebacks(&self, writebacks: Vec<FailedWriteback>) {
+        self.update_table(|table| {
+            let is_replaced =
+                |old: &FailedWriteback| writebacks.iter().any(|new| Arc::ptr_eq(&old.handle, &new.handle));
+            table.failed_writebacks.retain(|old| !is_replaced(old));
+            table.failed_writebacks.extend(writebacks);
+        });
+    }
+
+    /// For a sync of `handle`. Fails if a failed writeback of its mappings refuses a uid, and ends that refusal.
+    pub fn report_failed_writeback(&self, handle: &Arc<HandleStatus>) -> Result<()> {
+        let is_of_handle = |writeback: &FailedWriteback| Arc::ptr_eq(&writeback.handle, handle);
+        let mut reported = None;
+        if self.is_active() && self.table.read().failed_writebacks.iter().any(is_of_handle) {
+            self.update_table(|table| {
+                reported = table.failed_writebacks.extract_if(.., |writeback| is_of_handle(writeback)).next()
+            });
+        }
+        reported.map_or(Ok(()), |writeback| Err(writeback.error))
+    }
+
+    /// Fails if the changes of `uid` are refused. After a failed writeback, the error has the kind of that one's.
     pub fn check_uid(&self, uid: u32) -> Result<()> {
-        let find_refusal = || self.table.read().iter_refusals().find(|refusal| refusal.uid == uid);
+        if !self.is_active() {
+            return Ok(());
+        }
+        self.check_uid_after_fence(uid)?;
+        let table = self.table.read();
+        table.failed_writebacks.iter().find(|writeback| writeback.uids.contains(&uid)).map_or(
+            Ok(()),
+            |writeback| {
+                let message = format!("changes are refused after a failed writeback (uid={uid})");
+                Err(Error::with_kind(writeback.error.kind(), message))
+            },
+        )
+    }
+
+    /// Like `check_uid`, but ignores failed writebacks.
+    pub fn check_uid_after_fence(&self, uid: u32) -> Result<()> {
+        let find_refusal = || self.table.read().iter_fence_refusals().find(|refusal| refusal.uid == uid);
         let Some(Refusal { reason, .. }) = self.is_active().then(find_refusal).flatten() else {
             return Ok(());
         };
@@ -138,7 +194,7 @@ impl Refusals {
 }
 
 impl FileSystem {
-    /// The uids whose changes fail with `EIO` because of a fence, in order. Sends no request.
+    /// The uids whose changes fail because of a fence or a failed writeback, in order. Sends no request.
     pub fn list_refusals(&self) -> Vec<Refusal> {
         self.shared.refusals.published.lock().iter().copied().collect()
     }
@@ -164,6 +220,10 @@ impl FileSystem {
         self.shared.refusals.update_table(|table| {
             self.shared.losses.resume_uids(&is_resumed);
             table.until_resumed.retain(|refusal| !is_resumed(refusal.uid));
+            table.failed_writebacks.retain_mut(|writeback| {
+                writeback.uids.retain(|uid| !is_resumed(*uid));
+                !writeback.uids.is_empty()
+            });
         });
     }
 

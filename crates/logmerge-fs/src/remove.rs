@@ -31,7 +31,6 @@ impl FileSystem {
         expected_directory: Option<InodeNumber>,
     ) -> Result<UnlinkedInode> {
         let key = Entry::build_key(parent, name)?;
-        self.shared.losses.report_to_removal(self.caller.uid)?;
         let remove = |operation: &mut Operation<'_>| {
             operation.use_delete_credit();
             Entry::declare_change(operation, parent, &key);

@@ -50,7 +50,7 @@ enum RenameStep {
         moved: [Option<(InodeNumber, MoveLockState)>; 2],
     },
     NeedsMoveLock(Vec<InodeNumber>),
-    /// Has the source. It, or another file that the caller's uid has mapped, lacks stores.
+    /// Has the source, which lacks stores through a mapping.
     HasFailedWriteback(InodeNumber),
 }
 
@@ -138,8 +138,7 @@ impl FileSystem {
             if target == Some(source) {
                 return Ok(RenameStep::Applied { replaced: None, moved: [None; 2] });
             }
-            let losses = &self.shared.losses;
-            if losses.has_failed_writeback(source.inode) || losses.has_removal_report(self.caller.uid) {
+            if self.shared.losses.has_failed_writeback(source.inode) {
                 return Ok(RenameStep::HasFailedWriteback(source.inode));
             }
             ensure(!is_ancestor(operation, source, parent, new_parent)?, libc::EINVAL)?;
@@ -188,7 +187,6 @@ impl FileSystem {
             RenameStep::NeedsMoveLock(directories) => return Ok(RenameOutcome::NeedsMoveLock(directories)),
             RenameStep::HasFailedWriteback(inode) => {
                 self.shared.losses.report_failed_writeback(inode)?;
-                self.shared.losses.report_to_removal(self.caller.uid)?;
                 return Box::pin(self.try_rename(request, move_lock)).await;
             }
         };

@@ -1,4 +1,4 @@
-"""On a full file system, `rm` fails with ENOSPC without a time limit while a process on its node stores through a mapping.
+"""On a full file system, `rm` fails with ENOSPC even after `logmerge resume`, while a process on its node stores through a mapping.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 The job updates a counter in an existing file once a second. With --control it uses pwrite instead of the mapping.
@@ -10,13 +10,11 @@ import os
 import time
 from pathlib import Path
 
+from fixture.fences import list_refused_uids, resume_mount
 from fixture.files import get_result, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import LocalCluster
 from fixture.processes import log_message, require, run_in_child, run_shell, start_process, wait_until
-
-# This exceeds the minute for which a lost change may make other processes' removals fail.
-RETRY_SECONDS = 80
 
 
 def fill_file_system(path: Path) -> None:
@@ -43,16 +41,13 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     write_synced_file(root / "counter", bytes(65536))
     require(run_in_child(lambda: fill_file_system(root / "filler"), 80) == 0, "the filler failed")
     start_process(update_counter, root / "counter", not is_control)
-    time.sleep(8)
-    results = []
-
-    def try_remove_filler() -> bool:
-        results.append(run_shell(f"rm {root}/filler"))
-        return results[-1][0] == 0
-
-    duration = wait_until(try_remove_filler, RETRY_SECONDS, 2)
-    log_message(f"expected: rm frees the space\nactual:   attempt_count={len(results)}, last={results[-1]}")
-    return duration is None
+    require(is_control or wait_until(lambda: list_refused_uids(root) == [0], 30), "root was not refused")
+    resume_mount(root)
+    # Several further writebacks fail meanwhile.
+    time.sleep(6)
+    result = run_shell(f"rm {root}/filler")
+    log_message(f"expected: rm frees the space\nactual:   {result=}")
+    return result[0] != 0
 
 
 run_scenario(run_test, timeout=180)

@@ -1,4 +1,4 @@
-"""A job stores its output through a mapping on a full file system and removes its input. Both are lost, and no call fails.
+"""A job stores its output through a mapping on a full file system and removes its input. Both are lost, or the input is at the second attempt.
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 With --control the file system is not full.
@@ -43,11 +43,11 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     os.close(descriptor)
     exit_status = run_in_child(lambda: store_output(local), 60)
     has_output = (remote / "output").read_bytes() == b"x" * OUTPUT_BYTES
-    result = get_result(os.unlink, local / "input") if exit_status == 0 else "skipped"
+    results = [get_result(os.unlink, local / "input") for _ in range(2 if exit_status == 0 else 0)]
     print(
-        f"expected: the output is complete, or a call fails\nactual:   {has_output=} {exit_status=} {result=}"
+        f"expected: the output is complete, or the input remains\nactual:   {has_output=} {exit_status=} {results=}"
     )
-    return not has_output and result == "success"
+    return not has_output and "success" in results
 
 
 run_scenario(run_test, timeout=120)

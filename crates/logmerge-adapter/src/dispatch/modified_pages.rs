@@ -69,9 +69,11 @@ impl MountState {
     pub async fn commit_modified_pages_periodically(self: Arc<Self>) {
         loop {
             tokio::time::sleep(self.file_system.environment().settings.commit_interval).await;
-            if self.write_back_all_files().await {
+            let write_back = async {
+                self.write_back_all_files().await;
                 self.commits.commit_without_report().await;
-            }
+            };
+            self.file_system.run_writeback_round(write_back).await;
         }
     }
 }

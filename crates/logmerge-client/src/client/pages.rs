@@ -31,6 +31,31 @@ impl Operation<'_> {
 }
 
 impl Client {
+    /// Declares that a mapping may modify pages of `inode`, until a [round](Self::start_writeback_round) ends without a further
+    /// call. A replay then also compares the answers that may have followed such a store.
+    pub fn record_mapped_file(&self, inode: InodeNumber) {
+        self.shared.state.lock().process.earlier_answers.add_mapped_inode(inode);
+    }
+
+    /// Returns `false` if no round is needed. Otherwise the caller declares the mapped files again, writes their pages back,
+    /// commits, and calls [`Self::finish_writeback_round`].
+    pub fn start_writeback_round(&self) -> bool {
+        let is_needed = self.shared.state.read().process.earlier_answers.is_active();
+        if is_needed {
+            let mut state = self.shared.state.lock();
+            state.retire_idle_log();
+            state.process.earlier_answers.start_round();
+        }
+        is_needed
+    }
+
+    /// See [`Self::start_writeback_round`].
+    pub fn finish_writeback_round(&self) {
+        let mut state = self.shared.state.lock();
+        state.retire_idle_log();
+        state.process.earlier_answers.finish_round();
+    }
+
     /// Extends the deadline of the revocations that wait for an invalidation.
     pub fn report_invalidation_progress(&self) {
         self.shared.state.lock().revocation_delays.record_writeback();

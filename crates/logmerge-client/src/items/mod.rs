@@ -39,6 +39,7 @@ use crate::drain_limit::INITIAL_LIMIT_BYTES;
 use crate::keys::{
     MAX_SHARD_COUNT, Sharding, get_required_range, get_spanned_inodes, iter_protected_ranges, parse_item_key,
 };
+use crate::operation_log::OperationLog;
 pub use transaction::{TransactionHandle, TransactionStatus};
 
 /// Views get one part in this many of `item_cache_size`.
@@ -321,9 +322,11 @@ impl Items {
                 assert_eq!(sequence, transaction.sequence, "commits must finish in order");
             }
         }
-        if !self.has_uncommitted_operations() {
-            self.open.log = Default::default();
-        }
+    }
+
+    /// Returns `None` if an operation is uncommitted.
+    pub fn take_idle_log(&mut self) -> Option<OperationLog> {
+        (!self.has_uncommitted_operations()).then(|| std::mem::take(&mut self.open.log))
     }
 
     pub fn insert_loaded_item(&mut self, key: Key, value: Option<Bytes>, tick: u64) {

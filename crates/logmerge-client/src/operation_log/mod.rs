@@ -1,5 +1,6 @@
 //! What operations record for a replay, and what the rest of the client knows of one. `replay` runs it.
 
+mod earlier_answers;
 mod log;
 mod replay_gate;
 mod replay_report;
@@ -7,6 +8,7 @@ mod steps;
 mod tentative_answers;
 mod trace;
 
+pub(crate) use self::earlier_answers::EarlierAnswers;
 pub(crate) use self::log::{LogGrowth, OperationLog, Record};
 pub(crate) use self::replay_gate::ReplayGate;
 pub use self::replay_report::{DroppedOperation, RefusalReason, ReplayReport};

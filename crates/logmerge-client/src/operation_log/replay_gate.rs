@@ -1,5 +1,6 @@
 //! What the rest of the client knows of a replay: it holds back all other operations, and follows the releases.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use logmerge_format::{InodeNumber, KeyRange};
@@ -23,6 +24,10 @@ pub(crate) struct ReplayGate {
     last_transaction: Option<TransactionHandle>,
     /// The inodes that have become unreadable since the replay last asked.
     released_inodes: Vec<RangeInclusive<InodeNumber>>,
+    /// The files whose stores through mappings may be uncommitted.
+    mapped_inodes: BTreeSet<InodeNumber>,
+    has_restricted_mapped_file: bool,
+    has_lost_read_access: bool,
 }
 
 impl ReplayGate {
@@ -43,13 +48,28 @@ impl ReplayGate {
     }
 
     pub fn record_release(&mut self, range: &KeyRange, retained: Option<LockMode>) {
-        if self.is_closed() && !retained.is_some_and(|mode| mode.includes(LockMode::Shared)) {
-            self.released_inodes.extend(range.get_locked_inodes().map(|(first, last)| first..=last));
+        if !self.is_closed() {
+            return;
+        }
+        let inodes = range.get_locked_inodes().map(|(first, last)| first..=last);
+        self.has_restricted_mapped_file |=
+            inodes.clone().is_some_and(|inodes| self.mapped_inodes.range(inodes).next().is_some());
+        if !retained.is_some_and(|mode| mode.includes(LockMode::Shared)) {
+            self.has_lost_read_access = true;
+            self.released_inodes.extend(inodes);
         }
     }
 
-    pub(crate) fn for_replay(last_transaction: Option<TransactionHandle>) -> Self {
-        Self { phase: Phase::Replaying, last_transaction, released_inodes: Vec::new() }
+    /// Whether another client can have changed an answer after its comparison, and then have missed an earlier store.
+    pub(crate) fn may_have_hidden_store(&self) -> bool {
+        self.has_restricted_mapped_file && self.has_lost_read_access
+    }
+
+    pub(crate) fn for_replay(
+        last_transaction: Option<TransactionHandle>,
+        mapped_inodes: BTreeSet<InodeNumber>,
+    ) -> Self {
+        Self { phase: Phase::Replaying, last_transaction, mapped_inodes, ..Self::default() }
     }
 
     pub(crate) fn take_released_inodes(&mut self) -> Vec<RangeInclusive<InodeNumber>> {

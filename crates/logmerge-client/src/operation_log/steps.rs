@@ -32,11 +32,14 @@ impl Fingerprint {
             .then(|| Self(xxh3_64(fields.as_flattened()) << 1 | u64::from(link_count == 0)))
     }
 
+    /// A sum, so that [`Scan::replace_item`] can update it.
     pub(crate) fn for_items(items: &[(Key, Bytes)]) -> Self {
-        let add_item = |hash, (key, value): &(Key, Bytes)| {
-            xxh3_64_with_seed(value, xxh3_64_with_seed(key.as_bytes(), hash))
-        };
-        Self(items.iter().fold(0, add_item) << 1)
+        let terms = items.iter().map(|(key, value)| Self::for_item(key, Some(value)).to_scan_term(key));
+        Self(terms.fold(0, u64::wrapping_add))
+    }
+
+    fn to_scan_term(self, key: &Key) -> u64 {
+        if self == Self::ABSENT { 0 } else { xxh3_64_with_seed(key.as_bytes(), self.0) << 1 }
     }
 
     pub(crate) fn is_of_orphan(self) -> bool {
@@ -56,12 +59,22 @@ pub(crate) enum Role {
     Append,
 }
 
+/// All items of `range`, which are fewer than `limit`.
 #[derive(PartialEq)]
 pub(crate) struct Scan {
     pub(crate) range: KeyRange,
     pub(crate) mode: LockMode,
     pub(crate) limit: usize,
     pub(crate) fingerprint: Fingerprint,
+}
+
+impl Scan {
+    /// Follows a write of `key`, which is in the range.
+    pub(crate) fn replace_item(&mut self, key: &Key, previous: Fingerprint, next: Fingerprint) {
+        let sum = self.fingerprint.0.wrapping_sub(previous.to_scan_term(key));
+        self.fingerprint = Fingerprint(sum.wrapping_add(next.to_scan_term(key)));
+        self.limit += usize::from(previous == Fingerprint::ABSENT);
+    }
 }
 
 /// Reads of chunks are no steps: a file's inode item changes with its contents, and every access reads that item.

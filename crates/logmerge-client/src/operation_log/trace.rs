@@ -58,7 +58,10 @@ impl Trace {
     }
 
     pub fn add_scan(&mut self, range: &KeyRange, mode: LockMode, limit: usize, items: &[(Key, Bytes)]) {
-        let scan = Scan { range: range.clone(), mode, limit, fingerprint: Fingerprint::for_items(items) };
+        let last_item = items.last().filter(|_| items.len() >= limit);
+        let end = last_item.map_or_else(|| range.end.clone(), |(key, _)| key.to_successor());
+        let (range, limit) = (KeyRange::new(range.start.clone(), end), items.len() + 1);
+        let scan = Scan { range, mode, limit, fingerprint: Fingerprint::for_items(items) };
         self.add_step(Step::Scan(Box::new(scan)));
     }
 

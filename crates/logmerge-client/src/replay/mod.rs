@@ -12,6 +12,8 @@
 //!    change it and miss those changes.
 //! 4. A record is repeated only if its transaction is known not to have committed. A fence during the replay resumes it after
 //!    its last committed record.
+//! 5. A store through a mapping may precede any of the [earlier answers](crate::operation_log::EarlierAnswers). So the replay first
+//!    locks the mapped files and compares those answers.
 
 mod cached_files;
 mod repeated_changes;
@@ -75,6 +77,9 @@ pub(crate) struct Replay {
     context: ReplayContext,
     /// The files that may have modified pages, with their inode items at the fence.
     writable_files: Vec<(InodeNumber, Fingerprint)>,
+    /// The files whose stores may be uncommitted, and the answers that may follow those stores but precede `records`.
+    mapped_inodes: BTreeSet<InodeNumber>,
+    earlier_steps: Vec<Step>,
     changes: RepeatedChanges,
 }
 
@@ -89,11 +94,16 @@ impl Replay {
     pub fn new(state: &mut State, items: &Items) -> Self {
         let (mut records, mut transactions) = (Vec::new(), Vec::new());
         for transaction in items.iter_transactions() {
+            let (mut logged, start_index) = (transaction.log.take_records(), records.len());
             if transaction.handle.get_status() != TransactionStatus::Pending {
+                state.process.earlier_answers.add_records(logged);
                 continue;
             }
-            let (logged, start_index) = (transaction.log.take_records().into_iter(), records.len());
-            records.extend(logged.skip_while(|record| start_index == 0 && !record.has_writes()));
+            if start_index == 0 {
+                let answer_count = logged.iter().take_while(|record| !record.has_writes()).count();
+                state.process.earlier_answers.add_records(logged.drain(..answer_count));
+            }
+            records.extend(logged);
             match records[start_index..].iter().rposition(Record::has_writes) {
                 Some(index) => transactions.push((transaction.handle.clone(), start_index + index + 1)),
                 None => transaction.handle.set_outcome(Some(state.process.last_commit_sequence())),
@@ -106,19 +116,24 @@ impl Replay {
                 .filter(|(_, copy)| copy.mode == LockMode::Exclusive)
                 .map(|(inode, copy)| (*inode, copy.fingerprint)),
         );
+        let (mut mapped_inodes, mut earlier_steps) = (BTreeSet::new(), Some(Vec::new()));
         if !records.is_empty() || !writable_files.is_empty() {
+            mapped_inodes.extend(state.process.earlier_answers.iter_mapped_inodes());
+            earlier_steps = state.process.earlier_answers.take_steps();
             records.extend(cached_files.iter().map(|&(inode, copy)| Record {
                 uid: None,
                 role: Role::Call,
                 steps: vec![Step::EndCaching { inode, fingerprint: copy.fingerprint }],
             }));
         }
-        state.process.replay_gate = ReplayGate::for_replay(transactions.last().map(|last| last.0.clone()));
+        let last_transaction = transactions.last().map(|last| last.0.clone());
+        state.process.replay_gate = ReplayGate::for_replay(last_transaction, mapped_inodes.clone());
         Self {
-            has_changed_answer: records
-                .iter()
-                .any(|record| record.steps.contains(&Step::UnknownCachedAnswer)),
-            context: ReplayContext::new(&records),
+            has_changed_answer: earlier_steps.is_none()
+                || records.iter().any(|record| record.steps.contains(&Step::UnknownCachedAnswer)),
+            mapped_inodes,
+            earlier_steps: earlier_steps.unwrap_or_default(),
+            context: ReplayContext::default(),
             records,
             transactions,
             next_index: 0,
@@ -139,6 +154,8 @@ impl Replay {
         let first_lost = self.new_transactions.drain(..).find(|(transaction, _)| !is_committed(transaction));
         self.next_index = first_lost.map_or(self.next_index, |(_, index)| index);
         self.context.forget_directory_times();
+        // The fence has ended the locks of the mapped files.
+        self.has_changed_answer |= self.next_index > 0 && !self.mapped_inodes.is_empty();
         self.attempt_count += 1;
         self.is_forbidden |= self.attempt_count >= MAX_ATTEMPT_COUNT;
     }
@@ -169,6 +186,9 @@ impl Replay {
         let mut unchanged_inodes = BTreeSet::new();
         if is_complete && !self.has_changed_answer {
             unchanged_inodes = self.lock_writable_files(shared).await.unwrap_or_default();
+            if shared.state.lock().process.replay_gate.may_have_hidden_store() {
+                unchanged_inodes.clear();
+            }
         }
 
         let report = ReplayReport { unchanged_inodes, lost_lock_uids, ..self.build_report() };
@@ -199,6 +219,9 @@ impl Replay {
         shared: &Shared,
         lost_lock_uids: &BTreeSet<u32>,
     ) -> Result<(), ClientError> {
+        if self.next_index == 0 && !self.mapped_inodes.is_empty() {
+            self.check_earlier_answers(shared).await?;
+        }
         let mut cached_files = CachedFiles::new(&self.records, self.next_index);
         while let Some(record) = self.records.get(self.next_index) {
             if !record.has_writes() {
@@ -216,6 +239,19 @@ impl Replay {
         Ok(())
     }
 
+    async fn check_earlier_answers(&mut self, shared: &Shared) -> Result<(), ClientError> {
+        let lock_files = |operation: &mut Operation<'_>| {
+            let keys = self.mapped_inodes.iter().map(|inode| Key::for_inode(*inode));
+            keys.map(|key| operation.lock_key(&key, LockMode::Exclusive)).fold(Ok(()), Result::and)
+        };
+        run_operation(shared, lock_files).await??;
+        for steps in self.earlier_steps.chunks(CHECK_BATCH_COUNT) {
+            self.has_changed_answer =
+                self.has_changed_answer || self.has_changed_read(shared, Some(steps)).await?;
+        }
+        Ok(())
+    }
+
     /// Runs `steps`, which are those of the next record by default, as one operation.
     async fn repeat_steps(
         &self,
@@ -225,7 +261,7 @@ impl Replay {
     ) -> Result<Result<(Effects, TransactionHandle), Conflict>, ClientError> {
         let remaining_records = &self.records[self.next_index..];
         run_operation(shared, |operation| {
-            let own_steps = steps.unwrap_or(&remaining_records[0].steps);
+            let own_steps = steps.unwrap_or_else(|| &remaining_records[0].steps);
             match Repetition::repeat_steps(operation, own_steps, &self.context) {
                 Ok(effects) if effects.is_destructive && permission == Permission::NoDestruction => {
                     Err(Conflict::Destructive)
@@ -247,28 +283,31 @@ impl Replay {
         .await
     }
 
-    /// `steps` is as in [`Self::repeat_steps`].
     async fn check_answers(&mut self, shared: &Shared, steps: Option<&[Step]>) -> Result<(), ClientError> {
-        if self.has_changed_answer {
-            return Ok(());
-        }
+        self.has_changed_answer = self.has_changed_answer || self.has_changed_read(shared, steps).await?;
+        Ok(())
+    }
+
+    /// `steps` is as in [`Self::repeat_steps`].
+    async fn has_changed_read(&self, shared: &Shared, steps: Option<&[Step]>) -> Result<bool, ClientError> {
         match self.repeat_steps(shared, steps, Permission::AnyChange).await? {
-            Ok(_) => {}
+            Ok(_) => Ok(false),
             // The other steps have yet to be compared.
             Err(Conflict::SweptFile(_)) => {
-                for step in steps.unwrap_or(&self.records[self.next_index].steps) {
-                    let result = self
-                        .repeat_steps(shared, Some(std::slice::from_ref(step)), Permission::AnyChange)
-                        .await?;
-                    self.has_changed_answer |= matches!(result, Err(Conflict::ChangedRead(_)));
+                for step in steps.unwrap_or_else(|| &self.records[self.next_index].steps) {
+                    let step = Some(std::slice::from_ref(step));
+                    let result = self.repeat_steps(shared, step, Permission::AnyChange).await?;
+                    if matches!(result, Err(Conflict::ChangedRead(_))) {
+                        return Ok(true);
+                    }
                 }
+                Ok(false)
             }
             Err(conflict) => {
                 tracing::warn!(?conflict, "another client has changed an answer from before the fence");
-                self.has_changed_answer = true;
+                Ok(true)
             }
         }
-        Ok(())
     }
 
     async fn repeat_change(
@@ -277,7 +316,11 @@ impl Replay {
         cached_files: &mut CachedFiles,
     ) -> Result<Progress, ClientError> {
         let index = self.next_index;
-        let released_inodes = shared.state.lock().process.replay_gate.take_released_inodes();
+        let released_inodes = {
+            let gate = &mut shared.state.lock().process.replay_gate;
+            self.has_changed_answer |= gate.may_have_hidden_store();
+            gate.take_released_inodes()
+        };
         released_inodes.into_iter().for_each(|inodes| cached_files.record_release(inodes));
         let is_verified = !self.has_changed_answer && !cached_files.has_unverified_files();
         let permission = if is_verified { Permission::AnyChange } else { Permission::NoDestruction };

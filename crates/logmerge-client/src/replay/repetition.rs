@@ -8,7 +8,7 @@ use logmerge_rpc::messages::LockMode;
 use logmerge_runtime::{HashMap, HashSet};
 
 use crate::keys::parse_item_key;
-use crate::operation_log::{Fingerprint, Record, Step};
+use crate::operation_log::{Fingerprint, Step};
 use crate::{Blocked, Operation};
 
 /// Why a record was not repeated.
@@ -46,8 +46,6 @@ pub(super) struct Effects {
 pub(super) struct ReplayContext {
     /// The items that did not exist before the replay.
     created_keys: HashSet<Key>,
-    /// Those whose time any record writes. If another client has too, they have several writers, and no time is promised.
-    written_directories: HashSet<InodeNumber>,
     /// Whether the logged times of a directory are later than the one that the replay has found.
     keeps_logged_time: HashMap<InodeNumber, bool>,
     /// The inodes that a record has deleted, and that another client has opened since.
@@ -55,17 +53,6 @@ pub(super) struct ReplayContext {
 }
 
 impl ReplayContext {
-    pub fn new(records: &[Record]) -> Self {
-        let written_directories =
-            records.iter().flat_map(|record| &record.steps).filter_map(|step| match step {
-                Step::TouchDirectory(directory, _) | Step::SetDirectoryMtime(directory, _) => {
-                    Some(*directory)
-                }
-                _ => None,
-            });
-        Self { written_directories: written_directories.collect(), ..Self::default() }
-    }
-
     pub fn apply_effects(&mut self, effects: &mut Effects) {
         self.created_keys.extend(effects.created_keys.drain(..));
         self.keeps_logged_time.extend(effects.keeps_logged_time.drain(..));
@@ -202,9 +189,6 @@ impl<'a, 'b> Repetition<'a, 'b> {
     fn check_item(&mut self, key: &Key, mode: LockMode, expected: Fingerprint) -> Result<(), Conflict> {
         let inode = parse_item_key(key).inode;
         let value = match key.kind() {
-            Some(KeyKind::DirectoryTime) if self.context.written_directories.contains(&inode) => {
-                return Ok(());
-            }
             Some(KeyKind::DirectoryTime) => {
                 self.operation.get_directory_time(inode)?.map(|time| time.encode())
             }

@@ -76,6 +76,7 @@ impl State {
         self.signals.state_changed.notify_waiters();
         if contents.change_count == 0 {
             assert!(contents.released_blocks.is_empty(), "blocks released without a change");
+            self.retain_answers(&contents.log);
             contents.handle.set_outcome(Some(self.process.last_commit_sequence()));
             self.answer_revocations();
             return None;
@@ -116,6 +117,8 @@ impl State {
     /// Call it when the items of `transactions`, which wrote the data blocks `extents`, have been cached.
     pub fn finish_commit(&mut self, transactions: &[Arc<FrozenTransaction>], extents: &[(Key, DataBlock)]) {
         self.items.finish_commit(transactions.len(), extents);
+        transactions.iter().for_each(|transaction| self.retain_answers(&transaction.contents.log));
+        self.retire_idle_log();
         let tick = self.advance_tick();
         self.commits.set_last_commit_tick(tick);
         let sequence = transactions.last().expect("a commit has a transaction").sequence;

@@ -3,12 +3,27 @@
 use logmerge_format::InodeNumber;
 
 use super::State;
-use crate::operation_log::{Fingerprint, LogGrowth, Step};
+use crate::operation_log::{Fingerprint, LogGrowth, OperationLog, Step};
 
 impl State {
-    /// Answers matter only while they can follow an operation that a replay would move to a later time.
+    /// Answers matter only while they can follow an operation or a store that a replay would move to a later time.
     pub fn needs_answer_log(&self) -> bool {
-        self.items.has_uncommitted_operations() && !self.process.replay_gate.is_closed()
+        (self.items.has_uncommitted_operations() || self.process.earlier_answers.is_active())
+            && !self.process.replay_gate.is_closed()
+    }
+
+    /// Empties `log`, which has no uncommitted change and follows none.
+    pub fn retain_answers(&mut self, log: &OperationLog) {
+        if self.process.earlier_answers.is_active() {
+            self.process.earlier_answers.add_records(log.take_records());
+        }
+    }
+
+    /// Empties the log of the open transaction, unless an operation is uncommitted.
+    pub fn retire_idle_log(&mut self) {
+        if let Some(log) = self.items.take_idle_log() {
+            self.retain_answers(&log);
+        }
     }
 
     pub fn handle_log_growth(&self, growth: LogGrowth) {

@@ -8,7 +8,7 @@ use logmerge_rpc::messages::{RaftPosition, Refusal, SweepPermit, WitnessRecord};
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
 use crate::inodes::{OpenInodes, RunningInvalidations};
-use crate::operation_log::ReplayGate;
+use crate::operation_log::{EarlierAnswers, ReplayGate};
 use crate::ticks::Ticks;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,6 +36,7 @@ pub(crate) struct ProcessState {
     pub refusals: Vec<Refusal>,
     /// Of the latest request for a sweep that has not started.
     pub sweep_permit: Option<SweepPermit>,
+    pub earlier_answers: EarlierAnswers,
     pub replay_gate: ReplayGate,
     pub open_inodes: OpenInodes,
     pub invalidations: RunningInvalidations,

@@ -1,4 +1,4 @@
-//! Removals after a writeback has failed on a full file system.
+//! The refusal of a uid after a writeback has failed on a full file system.
 
 use logmerge_fs::*;
 
@@ -38,43 +38,60 @@ async fn open_and_fail_writeback(client: &FileSystem, name: &str) -> File {
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_kind_of_removal_reports_a_failed_writeback() {
+async fn failed_writeback_refuses_every_change_until_a_resume() {
     let (_cluster, client) = create_files().await;
-    let input = client.open_path("input").await.unwrap();
+    let (input, other) = (client.open_path("input").await.unwrap(), client.open_path("other").await.unwrap());
+    other.allow_page_writes(MapperId(1)).await.unwrap();
     let truncation = AttributeChanges { size_bytes: Some(0), ..Default::default() };
-    for call in ["unlink", "rename", "truncate", "ftruncate", "punch_hole"] {
-        drop(open_and_fail_writeback(&client, OUTPUTS[0]).await);
-        let errno = match call {
-            "unlink" => get_errno(client.remove_file("input").await),
-            "rename" => get_errno(client.rename_path("other", "input").await),
-            "truncate" => get_errno(client.set_attributes(input.inode(), truncation).await),
-            "ftruncate" => get_errno(input.set_size(0).await),
-            _ => get_errno(input.punch_hole(0, 4).await),
-        };
-        assert_eq!(errno, libc::ENOSPC, "{call}");
-        assert_eq!(client.read("input").await.unwrap(), b"data", "{call}");
-        // A full file system admits this truncation, so it fails only if the report is still pending.
-        input.set_size(4).await.unwrap();
+    let writer = open_and_fail_writeback(&client, OUTPUTS[0]).await;
+    assert_eq!(get_errno(writer.report_writeback_error()), libc::ENOSPC);
+    drop(writer);
+    // From here on, only the refusal can fail a write.
+    client.with_caller(Caller { uid: 1000, ..Default::default() }).remove_file(OUTPUTS[0]).await.unwrap();
+    let writeback = WriteMode::Writeback { offset: 0, fence_count: 0 };
+    for _ in 0..2 {
+        let errnos = [
+            get_errno(client.remove_file("input").await),
+            get_errno(client.rename_path("other", "input").await),
+            get_errno(client.set_attributes(input.inode(), truncation).await),
+            get_errno(input.set_size(0).await),
+            get_errno(input.punch_hole(0, 4).await),
+            get_errno(input.write_at(0, b"next").await),
+            get_errno(other.write_bytes("next".into(), writeback, false).await),
+        ];
+        assert_eq!(errnos, [libc::ENOSPC; 7]);
     }
+    for name in ["input", "other"] {
+        assert_eq!(client.read(name).await.unwrap(), b"data");
+    }
+    assert_eq!(client.list_refusals(), [Refusal { uid: 0, reason: RefusalReason::FailedWriteback }]);
+    client.resume();
+    client.remove_file("input").await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]
-async fn each_output_fails_one_removal_by_its_writers_uid() {
+async fn refusal_covers_the_writers_uid_until_each_output_is_synced_or_a_resume() {
     let (_cluster, client) = create_files().await;
     let user = client.with_caller(Caller { uid: 1000, ..Default::default() });
     let mut writers = Vec::new();
     for name in OUTPUTS {
-        writers.push(open_and_fail_writeback(&user, name).await);
+        writers.push(user.open_path(name).await.unwrap());
+        writers.last().unwrap().allow_page_writes(MapperId(1)).await.unwrap();
     }
-
-    client.remove_file("other").await.unwrap();
     for writer in &writers {
-        assert_eq!(get_errno(user.remove_file("input").await), libc::ENOSPC);
         write_back_until_full(writer).await;
     }
+    client.remove_file("other").await.unwrap();
+    assert_eq!(get_errno(writers[0].sync().await), libc::ENOSPC);
+    assert_eq!(get_errno(user.open_path(OUTPUTS[1]).await.unwrap().sync().await), libc::ENOSPC);
+    assert_eq!(get_errno(user.remove_file("input").await), libc::ENOSPC);
+
+    write_back_until_full(&writers[1]).await;
+    user.resume();
+    write_back_until_full(&writers[1]).await;
     user.remove_file("input").await.unwrap();
     assert_eq!(client.list_refusals(), []);
-    assert_eq!(get_errno(writers[0].sync().await), libc::ENOSPC);
+    assert_eq!(get_errno(writers[1].sync().await), libc::ENOSPC);
 }
 
 #[tokio::test(start_paused = true)]

@@ -513,6 +513,64 @@ async fn directory_keeps_its_time_unless_another_node_has_given_it_a_later_one()
 }
 
 #[tokio::test(start_paused = true)]
+async fn time_of_a_directory_is_an_answer_although_the_replay_changes_it() {
+    for (reads_first, is_changed) in [(true, true), (false, true), (true, false), (false, false)] {
+        let fixture @ Fixture { local, remote, .. } =
+            &Fixture::start(&[("flags/old", ""), ("copy", "data")]).await;
+        local.write(if reads_first { "local" } else { "flags/local" }, "").await.unwrap();
+        local.metadata("flags").await.unwrap();
+        local.write("flags/later", "").await.unwrap();
+        local.remove_file("copy").await.unwrap();
+        fixture.fence_local().await;
+        if is_changed {
+            remote.write("flags/remote", "").await.unwrap();
+        }
+        assert_eq!(fixture.rejoin().await, &LOST_OPERATION[..usize::from(is_changed)]);
+        assert_eq!(fixture.read_remote("copy").await.is_some(), is_changed, "reads_first={reads_first}");
+    }
+}
+
+/// The local flag is a store through a mapping, which is written back after the test of the remote flag.
+#[tokio::test(start_paused = true)]
+async fn answer_between_a_store_and_its_writeback_counts_until_a_round_has_committed_that() {
+    for (lists_flags, has_commit, has_round, is_changed) in
+        (0..16).map(|bits| (bits & 1 != 0, bits & 2 != 0, bits & 4 != 0, bits & 8 != 0))
+    {
+        let files = [("mapped", "0"), ("flags/old", ""), ("copy", "data")];
+        let fixture @ Fixture { local, remote, .. } = &Fixture::start(&files).await;
+        let mapped = local.open_path("mapped").await.unwrap();
+        mapped.allow_page_writes(MapperId(1)).await.unwrap();
+        mapped.record_page_read(|| MapperId(1));
+        if lists_flags {
+            local.read_dir("flags").await.unwrap();
+        } else {
+            assert_eq!(get_errno(local.metadata("flags/remote").await), libc::ENOENT);
+        }
+        if has_commit {
+            local.metadata("flags/old").await.unwrap();
+            local.rename_path("flags/old", "flags/new").await.unwrap();
+            local.commit().await.unwrap();
+        }
+        if has_round {
+            local.run_writeback_round(async { _ = local.commit().await.unwrap() }).await;
+        }
+        mapped
+            .write_bytes("1".into(), WriteMode::Writeback { offset: 0, fence_count: 0 }, false)
+            .await
+            .unwrap();
+        local.remove_file("copy").await.unwrap();
+        fixture.fence_local().await;
+        if is_changed {
+            remote.write("flags/remote", "").await.unwrap();
+        }
+        let (is_outdated, refusals) = (is_changed && !has_round, fixture.rejoin().await);
+        let case = format!("lists_flags={lists_flags}, has_commit={has_commit}, has_round={has_round}");
+        assert_eq!(refusals, &LOST_OPERATION[..usize::from(is_outdated)], "{case}");
+        assert_eq!(fixture.read_remote("copy").await.is_some(), is_outdated, "{case}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn removal_of_a_file_that_another_node_has_opened_leaves_an_orphan() {
     let contents = "o".repeat(200_000);
     let files = [("replaced", &contents[..]), ("directory/file", "old")];

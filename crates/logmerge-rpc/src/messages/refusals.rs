@@ -17,6 +17,8 @@ pub enum RefusalReason {
     ChangedAnswer,
     /// A file lock went to another client. Lasts until it is unlocked or its file is closed.
     LostLock,
+    /// Stores through a mapping could not be written back. Lasts until a sync of that mapping has failed, or the uid is resumed.
+    FailedWriteback,
 }
 
 impl RefusalReason {
@@ -33,6 +35,10 @@ impl RefusalReason {
             }
             Self::LostLock => {
                 "It lost a file lock in a fence. Stop the holder, whose process id is in the mount's log."
+            }
+            Self::FailedWriteback => {
+                "Stores through one of its mappings were discarded, as on a full file system. Stop its jobs on that \
+                 node, check their outputs, and run `logmerge resume MOUNT_POINT` there."
             }
         }
     }
