@@ -6,6 +6,6 @@ Script: `clients/ancestor-stat-refuses-uid`. Found by a tester (a model) with `g
 
 **Cause.** Those programs call `stat` on each ancestor. The reply has the directory's times, and the mount cannot tell whether the program uses them. So the replay finds a changed answer.
 
-**Not fixed,** since [ignoring directory times lost data](../replay.md#directory-times-are-answers).
+**Fix.** A replay is also clean if [no other node has seen](../unseen-replays.md) the absence of its changes. [Ignoring directory times lost data](../replay.md#directory-times-are-answers).
 
-**Test.** The script, as an expected failure.
+**Test.** The script.

@@ -147,6 +147,7 @@ impl Client {
             .wait_until(|state| {
                 if state.process.lifecycle() == Lifecycle::Draining {
                     state.advance_lifecycle(Lifecycle::Unregistering);
+                    state.shards.announce_close();
                     state.send(ClientMessage::Close);
                 }
                 (state.process.lifecycle() == Lifecycle::Closed).then_some(())

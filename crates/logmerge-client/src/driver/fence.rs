@@ -29,7 +29,7 @@ impl FenceRecovery {
                 replay.rewind(&items);
                 replay
             }
-            none => none.insert(Replay::new(&mut state, &items)),
+            none => none.insert(Replay::new(&mut state, client_id, &items)),
         };
         let may_replay = matches!(record, FenceRecord::Expired { .. });
         if !may_replay {

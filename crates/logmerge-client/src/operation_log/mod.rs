@@ -10,7 +10,7 @@ mod trace;
 
 pub(crate) use self::earlier_answers::EarlierAnswers;
 pub(crate) use self::log::{LogGrowth, OperationLog, Record};
-pub(crate) use self::replay_gate::ReplayGate;
+pub(crate) use self::replay_gate::{ReplayGate, WrittenLock};
 pub use self::replay_report::{DroppedOperation, RefusalReason, ReplayReport};
 pub(crate) use self::steps::{Fingerprint, Role, Step};
 pub(crate) use self::tentative_answers::TentativeAnswer;

@@ -14,20 +14,23 @@
 //!    its last committed record.
 //! 5. A store through a mapping may precede any of the [earlier answers](crate::operation_log::EarlierAnswers). So the replay first
 //!    locks the mapped files and compares those answers.
+//! 6. While the changes are [unseen](unseen_changes), a changed answer has no effect.
 
 mod cached_files;
 mod repeated_changes;
 mod repetition;
+mod unseen_changes;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use logmerge_format::{InodeNumber, Key, KeyKind};
+use logmerge_format::{ClientId, InodeNumber, Key, KeyKind};
 use logmerge_rpc::messages::LockMode;
 
 use self::cached_files::CachedFiles;
 use self::repeated_changes::RepeatedChanges;
 use self::repetition::{Conflict, Effects, Repetition, ReplayContext, declare_step};
+use self::unseen_changes::{are_changes_unseen, list_written_locks};
 use crate::items::Items;
 use crate::keys::parse_item_key;
 use crate::operation_log::{
@@ -71,6 +74,8 @@ pub(crate) struct Replay {
     /// The transactions of the current client id, each with the index of its first record.
     new_transactions: Vec<(TransactionHandle, usize)>,
     has_changed_answer: bool,
+    /// No other client can have missed a change before `next_index`, or had been granted a later one's lock by the last change.
+    is_unseen: bool,
     is_forbidden: bool,
     /// The fences during the replay.
     attempt_count: u32,
@@ -91,7 +96,7 @@ impl Drop for Replay {
 
 impl Replay {
     /// Takes the logs of the fenced `items`, and closes the gate.
-    pub fn new(state: &mut State, items: &Items) -> Self {
+    pub fn new(state: &mut State, fenced_client_id: Option<ClientId>, items: &Items) -> Self {
         let (mut records, mut transactions) = (Vec::new(), Vec::new());
         for transaction in items.iter_transactions() {
             let (mut logged, start_index) = (transaction.log.take_records(), records.len());
@@ -127,7 +132,8 @@ impl Replay {
             }));
         }
         let last_transaction = transactions.last().map(|last| last.0.clone());
-        state.process.replay_gate = ReplayGate::for_replay(last_transaction, mapped_inodes.clone());
+        state.process.replay_gate =
+            ReplayGate::for_replay(fenced_client_id, last_transaction, mapped_inodes.clone());
         Self {
             has_changed_answer: earlier_steps.is_none()
                 || records.iter().any(|record| record.steps.contains(&Step::UnknownCachedAnswer)),
@@ -138,6 +144,7 @@ impl Replay {
             transactions,
             next_index: 0,
             new_transactions: Vec::new(),
+            is_unseen: false,
             is_forbidden: false,
             attempt_count: 0,
             writable_files,
@@ -156,6 +163,7 @@ impl Replay {
         self.context.forget_directory_times();
         // The fence has ended the locks of the mapped files.
         self.has_changed_answer |= self.next_index > 0 && !self.mapped_inodes.is_empty();
+        self.is_unseen = false;
         self.attempt_count += 1;
         self.is_forbidden |= self.attempt_count >= MAX_ATTEMPT_COUNT;
     }
@@ -184,9 +192,11 @@ impl Replay {
         }
         let is_complete = self.next_index == self.records.len() && !self.is_forbidden;
         let mut unchanged_inodes = BTreeSet::new();
-        if is_complete && !self.has_changed_answer {
+        if is_complete && (self.is_unseen || !self.has_changed_answer) {
             unchanged_inodes = self.lock_writable_files(shared).await.unwrap_or_default();
-            if shared.state.lock().process.replay_gate.may_have_hidden_store() {
+            let gate = &shared.state.lock().process.replay_gate;
+            let are_stores_unseen = self.is_unseen && !gate.has_released_write(self.records.len());
+            if !are_stores_unseen && (self.has_changed_answer || gate.may_have_hidden_store()) {
                 unchanged_inodes.clear();
             }
         }
@@ -219,6 +229,11 @@ impl Replay {
         shared: &Shared,
         lost_lock_uids: &BTreeSet<u32>,
     ) -> Result<(), ClientError> {
+        if self.attempt_count == 0 {
+            let writable_inodes = self.writable_files.iter().map(|(inode, _)| *inode);
+            let locks = list_written_locks(&self.records, writable_inodes.chain(self.mapped_inodes.clone()));
+            self.is_unseen = are_changes_unseen(shared, locks).await?;
+        }
         if self.next_index == 0 && !self.mapped_inodes.is_empty() {
             self.check_earlier_answers(shared).await?;
         }
@@ -262,11 +277,15 @@ impl Replay {
         let remaining_records = &self.records[self.next_index..];
         run_operation(shared, |operation| {
             let own_steps = steps.unwrap_or_else(|| &remaining_records[0].steps);
+            let is_unseen =
+                self.is_unseen && !operation.state.process.replay_gate.has_released_write(self.next_index);
             match Repetition::repeat_steps(operation, own_steps, &self.context) {
-                Ok(effects) if effects.is_destructive && permission == Permission::NoDestruction => {
+                Ok(effects)
+                    if effects.is_destructive && permission == Permission::NoDestruction && !is_unseen =>
+                {
                     Err(Conflict::Destructive)
                 }
-                Ok(effects) => Ok((effects, operation.get_transaction())),
+                Ok(effects) => Ok((Effects { is_unseen, ..effects }, operation.get_transaction())),
                 Err(Conflict::Blocked) => {
                     let needed_records = remaining_records
                         .iter()
@@ -336,6 +355,7 @@ impl Replay {
         let record = &self.records[index];
         let transaction = match (result, record.role) {
             (Ok((mut effects, transaction)), _) => {
+                self.is_unseen = effects.is_unseen;
                 cached_files.apply_record(record);
                 self.context.apply_effects(&mut effects);
                 self.changes.moved_directories.extend(effects.moved_directories);
@@ -348,6 +368,7 @@ impl Replay {
             }
             (Err(Conflict::ChangedRead(Some(key))), Role::Append) => {
                 let inode = parse_item_key(&key).inode;
+                self.is_unseen = false;
                 self.has_changed_answer |= cached_files.is_cached(inode, index);
                 repeat_append(shared, record, inode).await?
             }
@@ -397,7 +418,7 @@ impl Replay {
             }));
         let replayed_count = repeated.iter().filter(is_call).count();
         let is_clean = dropped_operations.is_empty()
-            && (replayed_count == 0 || remaining.is_empty() && !self.has_changed_answer);
+            && (replayed_count == 0 || remaining.is_empty() && (self.is_unseen || !self.has_changed_answer));
         let mut refused_uids = BTreeMap::new();
         if !is_clean {
             let changers = repeated.iter().filter(is_call).flat_map(Record::iter_uids);

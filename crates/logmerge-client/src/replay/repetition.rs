@@ -33,9 +33,11 @@ impl From<Blocked> for Conflict {
 #[derive(Default)]
 pub(super) struct Effects {
     pub is_destructive: bool,
-    created_keys: Vec<Key>,
-    keeps_logged_time: Vec<(InodeNumber, bool)>,
-    orphaned_inode: Option<InodeNumber>,
+    /// No other client can have missed these writes or earlier ones.
+    pub is_unseen: bool,
+    pub created_keys: Vec<Key>,
+    pub keeps_logged_time: Vec<(InodeNumber, bool)>,
+    pub orphaned_inode: Option<InodeNumber>,
     /// Each with its new entry.
     pub moved_directories: Vec<(InodeNumber, Key)>,
     pub inodes_with_new_owner: Vec<InodeNumber>,

@@ -36,6 +36,7 @@ pub(crate) enum ShardRequest {
     Locks(WaitId),
     View(oneshot::Sender<Box<View>>),
     OpenElsewhere(oneshot::Sender<bool>),
+    FencedLocks(oneshot::Sender<bool>),
 }
 
 struct ShardStream {
@@ -93,6 +94,7 @@ impl Shards {
             ClientLockMessage::RequestLocks { .. }
             | ClientLockMessage::ReclaimLocks(_)
             | ClientLockMessage::CloseInodes(_)
+            | ClientLockMessage::AnnounceClose
             | ClientLockMessage::WriterProbed { .. } => 0,
             _ => self.raft_index,
         }

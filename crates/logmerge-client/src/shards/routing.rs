@@ -53,6 +53,12 @@ impl Shards {
         self.queue_message(self.map.find_shard(key), message, Delivery::Immediate);
     }
 
+    pub fn announce_close(&self) {
+        for shard in &self.map.shards {
+            self.queue_message(shard.id, ClientLockMessage::AnnounceClose, Delivery::Immediate);
+        }
+    }
+
     pub fn queue_change_message(&self, message: ClientChangeMessage, delivery: Delivery) {
         use ClientChangeMessage::{EndUses, StartUses};
 

@@ -43,6 +43,13 @@ impl State {
                 }
             }
             ServerLockMessage::ProbeWriter { probe, window } => self.queue_writer_probe(probe, window),
+            ServerLockMessage::FencedLocksChecked { request_id, are_intact } => {
+                if let Some(ShardRequest::FencedLocks(reply)) =
+                    self.remove_shard_request(shard_id, request_id)
+                {
+                    reply.send(are_intact).ok();
+                }
+            }
             ServerLockMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
         }
     }

@@ -51,6 +51,7 @@ impl State {
                 .filter(|inodes| keys.clip_range(&inodes.to_lock_range()).is_some())
                 .collect(),
             time: self.process.hybrid_clock.get_latest_time(),
+            fenced_client_id: self.process.replay_gate.fenced_client_id(),
             ..self.locks.build_report(keys)
         };
         self.process.open_inodes.mark_reported(&report.open_inodes);

@@ -46,6 +46,11 @@ impl Fixture {
         assert_eq!(self.cluster.get_status().await.clients, 1);
     }
 
+    /// Looks up `path`, which `local` has changed, so that a replay is clean only if no answer has changed.
+    async fn miss_change(&self, path: &str) {
+        self.read_remote(path).await;
+    }
+
     /// Returns the refused uids once `local` has replayed.
     async fn rejoin(&self) -> Vec<(u32, RefusalReason)> {
         self.cluster.network().heal_partitions();
@@ -151,6 +156,62 @@ async fn flags_never_let_both_nodes_remove_their_copy() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn changed_answers_have_no_effect_unless_another_node_has_missed_a_change() {
+    for access in ["none", "name", "inode", "listing", "time", "failover"] {
+        let files = [("jobs/first/copy", "data"), ("jobs/first/other", ""), ("jobs/flag", "0")];
+        let fixture @ Fixture { cluster, local, remote, .. } = &Fixture::start(&files).await;
+        let copy_inode = local.resolve_path("jobs/first/copy").await.unwrap();
+        local.write("jobs/first/output", "data").await.unwrap();
+        local.metadata("jobs").await.unwrap();
+        local.read("jobs/flag").await.unwrap();
+        local.remove_file("jobs/first/copy").await.unwrap();
+        fixture.fence_local().await;
+        remote.create_dir("jobs/second").await.unwrap();
+        remote.remove_file("jobs/flag").await.unwrap();
+        remote.read("jobs/first/other").await.unwrap();
+        remote.write("jobs/first/remote", "").await.unwrap();
+        match access {
+            "name" => fixture.miss_change("jobs/first/output").await,
+            "inode" => drop(remote.get_attributes(copy_inode).await.unwrap()),
+            "listing" => drop(remote.read_dir("jobs/first").await.unwrap()),
+            "time" => drop(remote.metadata("jobs/first").await.unwrap()),
+            "failover" => cluster.restart_node(cluster.wait_for_leader().await).await,
+            _ => {}
+        }
+        let is_seen = access != "none";
+        assert_eq!(fixture.rejoin().await, &LOST_OPERATION[..usize::from(is_seen)], "access={access}");
+        assert_eq!(fixture.read_remote("jobs/first/copy").await.is_some(), is_seen, "access={access}");
+    }
+}
+
+/// The other node sets its flag at once, and tests the local one at each time during the replay.
+#[tokio::test(start_paused = true)]
+async fn flag_that_is_missed_during_the_replay_protects_the_copy() {
+    let mut outcomes = std::collections::BTreeSet::new();
+    for delay_millis in (0..1000).step_by(20) {
+        let fixture @ Fixture { cluster, local, remote, .. } = &Fixture::start(&[("copy", "data")]).await;
+        local.write("local-flag", "").await.unwrap();
+        assert_eq!(get_errno(local.metadata("remote-flag").await), libc::ENOENT);
+        local.remove_file("copy").await.unwrap();
+        fixture.fence_local().await;
+        remote.write("remote-flag", "").await.unwrap();
+        cluster.network().set_latency(Duration::from_millis(10)..=Duration::from_millis(10));
+        let test_flag = async {
+            while local.fence_count() == 0 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            sleep(Duration::from_millis(delay_millis)).await;
+            fixture.read_remote("local-flag").await.is_some()
+        };
+        let (has_seen_flag, _) = tokio::join!(test_flag, fixture.rejoin());
+        let has_copy = fixture.read_remote("copy").await.is_some();
+        assert!(has_seen_flag || has_copy, "delay_millis={delay_millis}");
+        outcomes.insert(has_copy);
+    }
+    assert_eq!(outcomes.len(), 2, "the delays do not span the replay (outcomes={outcomes:?})");
+}
+
+#[tokio::test(start_paused = true)]
 async fn answer_counts_after_its_lock_was_released() {
     let fixture @ Fixture { local, remote, .. } = &Fixture::start(&[("copy", "data")]).await;
     remote.create_dir("flags").await.unwrap();
@@ -185,6 +246,7 @@ async fn cached_pages_count_as_answers_before_every_removal() {
         local.remove_file("copy").await.unwrap();
         let _mapped = (!is_closed).then_some(mapped);
         fixture.fence_local().await;
+        fixture.miss_change("local-flag").await;
         if is_changed {
             remote.write("flag", "1").await.unwrap();
         }
@@ -213,6 +275,7 @@ async fn copy_survives_the_remote_removal_of_its_input() {
     let output = local.create_path("b").await.unwrap();
     output.write_at(0, &local.read("a").await.unwrap()).await.unwrap();
     fixture.fence_local().await;
+    fixture.miss_change("b").await;
     remote.remove_file("a").await.unwrap();
     assert_eq!(fixture.rejoin().await, CHANGED_ANSWER);
     assert_eq!(fixture.read_remote("b").await.unwrap(), "the only copy");
@@ -238,6 +301,7 @@ async fn changed_answer_stops_the_replay_before_each_kind_of_destruction() {
         }
         .unwrap();
         fixture.fence_local().await;
+        fixture.miss_change("new").await;
         remote.write("input", "new").await.unwrap();
         assert_eq!(fixture.rejoin().await, LOST_OPERATION, "kind={kind}");
         assert_eq!(fixture.read_remote("file").await.unwrap(), "data+", "kind={kind}");
@@ -468,6 +532,7 @@ async fn answers_that_overflow_the_log_count_as_changed_and_repeated_ones_take_n
             );
         }
         fixture.fence_local().await;
+        fixture.miss_change("output").await;
         assert_eq!(fixture.rejoin().await, &CHANGED_ANSWER[..usize::from(name_count > 10)]);
         assert_eq!(fixture.read_remote("output").await.unwrap(), "data");
     }
@@ -490,6 +555,7 @@ async fn size_and_times_are_answers_unless_only_a_permission_check_has_read_them
             local.open(attributes.inode).await.unwrap();
         }
         fixture.fence_local().await;
+        fixture.miss_change("output").await;
         remote.write("directory/new", "").await.unwrap();
         remote.write("directory/file", "new").await.unwrap();
         assert_eq!(fixture.rejoin().await, &CHANGED_ANSWER[..usize::from(has_stat)], "path={path}");
@@ -522,6 +588,7 @@ async fn time_of_a_directory_is_an_answer_although_the_replay_changes_it() {
         local.write("flags/later", "").await.unwrap();
         local.remove_file("copy").await.unwrap();
         fixture.fence_local().await;
+        fixture.miss_change("copy").await;
         if is_changed {
             remote.write("flags/remote", "").await.unwrap();
         }
@@ -560,6 +627,7 @@ async fn answer_between_a_store_and_its_writeback_counts_until_a_round_has_commi
             .unwrap();
         local.remove_file("copy").await.unwrap();
         fixture.fence_local().await;
+        fixture.miss_change("mapped").await;
         if is_changed {
             remote.write("flags/remote", "").await.unwrap();
         }

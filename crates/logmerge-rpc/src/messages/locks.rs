@@ -212,6 +212,14 @@ pub enum ClientLockMessage {
         probe: WriterProbe,
         is_writing: bool,
     },
+    /// Asks whether the `fenced_client_id` of the report held all of `locks`, and no other client has been granted a conflicting
+    /// one since. Answered by `FencedLocksChecked`.
+    CheckFencedLocks {
+        request_id: RequestId,
+        locks: Vec<(KeyRange, LockMode)>,
+    },
+    /// The client is unregistering, so nothing is replayed after its fence. A hint.
+    AnnounceClose,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -234,6 +242,10 @@ pub enum ServerLockMessage {
     },
     /// A hint that a further client has looked up this directory, which this client may be writing.
     DirectoryWalked(InodeNumber),
+    FencedLocksChecked {
+        request_id: RequestId,
+        are_intact: bool,
+    },
 }
 
 /// Asks whether a client keeps changing a directory.

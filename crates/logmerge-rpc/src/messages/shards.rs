@@ -22,6 +22,8 @@ pub struct ClientReport {
     /// The inodes of the exclusive `locks` and `released` locks that another client may have open.
     pub open_elsewhere: Vec<InodeNumber>,
     pub used_inodes: Vec<UsedInodes>,
+    /// The previous id of the process, while it replays that one's changes.
+    pub fenced_client_id: Option<ClientId>,
     pub time: HybridTime,
 }
 

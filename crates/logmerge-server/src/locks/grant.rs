@@ -62,6 +62,15 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
             request;
         let client_id = self.stream.client_id;
         (self.grant.request_id, self.grant.ticket) = (request_id, ticket);
+        for time in
+            unlocked_times.iter().map(|directory| KeyRange::for_kind(*directory, KeyKind::DirectoryTime))
+        {
+            self.partitions.get_for_range(&time).fenced_ranges.record_grant(
+                client_id,
+                &time,
+                LockMode::Shared,
+            );
+        }
         self.grant.unlocked_times = unlocked_times;
         self.grant.is_loan = !offered_locks.is_empty();
         locks.retain(|lock| {
@@ -244,6 +253,7 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         let was_readable = partition.holders.is_held(client_id, &range, LockMode::Shared);
         let mut entries = Vec::new();
         for (range, mode) in partition.holders.add_lock(client_id, &range, mode) {
+            partition.fenced_ranges.record_grant(client_id, &range, mode);
             let mut contents = Vec::new();
             if mode.includes(LockMode::Shared) {
                 let remaining_bytes =

@@ -7,6 +7,7 @@ mod busy_reads;
 mod contention;
 mod evaluation;
 mod fenced_locks;
+mod fenced_ranges;
 mod grant;
 mod holder_set;
 mod holders;

@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 use super::active_writers::ActiveWriters;
 use super::busy_directories::BusyDirectories;
 use super::contention::Contention;
+use super::fenced_ranges::FencedRanges;
 use super::holders::Holders;
 use super::item_cache::ItemCache;
 use super::policy::GrantPolicy;
@@ -108,6 +109,7 @@ pub(super) struct Partition {
     pub item_cache: ItemCache,
     pub pending_reports: PendingReports,
     pub reservation: Reservation,
+    pub fenced_ranges: FencedRanges,
     pub queue: WaitQueue,
     pub contention: Contention,
     pub active_writers: ActiveWriters,
@@ -142,8 +144,8 @@ impl Partition {
     }
 
     pub fn get_policy(&self, client_id: ClientId) -> GrantPolicy<'_> {
-        let Self { holders, queue, contention, busy_directories, item_cache, .. } = self;
-        GrantPolicy { client_id, holders, queue, contention, busy_directories, item_cache }
+        let Self { holders, queue, contention, busy_directories, item_cache, fenced_ranges, .. } = self;
+        GrantPolicy { client_id, holders, queue, contention, busy_directories, item_cache, fenced_ranges }
     }
 }
 
@@ -162,6 +164,7 @@ impl Partitions {
             item_cache: item_cache.share_capacity(),
             pending_reports: PendingReports::default(),
             reservation: Reservation::default(),
+            fenced_ranges: FencedRanges::new(settings.lease),
             queue: WaitQueue::default(),
             contention: Contention::new(timeouts.contention_window),
             active_writers: ActiveWriters::new(timeouts.writer_window, now),

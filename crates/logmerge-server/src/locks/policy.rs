@@ -6,6 +6,7 @@ use smallvec::SmallVec;
 
 use super::busy_directories::BusyDirectories;
 use super::contention::Contention;
+use super::fenced_ranges::FencedRanges;
 use super::holders::Holders;
 use super::item_cache::ItemCache;
 use super::queue::WaitQueue;
@@ -25,6 +26,7 @@ pub(super) struct GrantPolicy<'a> {
     pub contention: &'a Contention,
     pub busy_directories: &'a BusyDirectories,
     pub item_cache: &'a ItemCache,
+    pub fenced_ranges: &'a FencedRanges,
 }
 
 impl GrantPolicy<'_> {
@@ -170,6 +172,7 @@ impl GrantPolicy<'_> {
         }
         let waiting = self.queue.iter_conflicts(self.client_id, range, mode);
         conflicts.extend(waiting.map(|(_, awaited)| (&awaited.start, &awaited.end)));
+        conflicts.extend(self.fenced_ranges.iter_conflicts(self.client_id, range, mode));
         conflicts.sort_unstable();
         let (mut parts, mut start) = (SmallVec::new(), &range.start);
         for (conflict_start, conflict_end) in conflicts.into_iter().chain([(&range.end, &range.end)]) {
@@ -203,6 +206,7 @@ impl GrantPolicy<'_> {
         self.holders.iter_overlapping(range).enumerate().all(|(index, (_, holders))| {
             index < max_range_count && holders.iter_conflicts(self.client_id, mode).next().is_none()
         }) && self.queue.iter_conflicts(self.client_id, range, mode).next().is_none()
+            && self.fenced_ranges.iter_conflicts(self.client_id, range, mode).next().is_none()
     }
 
     /// The required range, extended in both directions up to the nearest conflict within the desired range.

@@ -21,6 +21,8 @@ pub(crate) struct LockStream {
     /// Weak, since the shard ends a stream by dropping its sender.
     outgoing: WeakUnboundedSender<ServerShardMessage>,
     is_closed: AtomicBool,
+    /// The client has sent `AnnounceClose`.
+    pub is_unregistering: AtomicBool,
     pub(super) waiter_count: AtomicUsize,
     /// No other mutex is locked under this one.
     history: Mutex<GrantHistory>,
@@ -32,6 +34,7 @@ impl LockStream {
             client_id,
             outgoing: outgoing.downgrade(),
             is_closed: AtomicBool::new(false),
+            is_unregistering: AtomicBool::new(false),
             waiter_count: AtomicUsize::new(0),
             history: Mutex::default(),
         }

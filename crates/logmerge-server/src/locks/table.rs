@@ -32,6 +32,7 @@ use super::partition::{
     get_partition_index, get_revocation_keys,
 };
 use super::queue::{Dependents, PendingRequest, Waiter, WaiterId};
+use super::reservation::UNREPORTED_CLIENTS;
 use super::stream::LockStream;
 
 pub(crate) struct LockRequest {
@@ -355,6 +356,10 @@ impl LockTable {
     }
 
     pub fn remove_client(&self, client_id: ClientId) {
+        let may_rejoin = |stream: &Arc<LockStream>| !stream.is_unregistering.load(Ordering::Relaxed);
+        if client_id != UNREPORTED_CLIENTS && self.streams.read().get(&client_id).is_none_or(may_rejoin) {
+            self.copy_fenced_ranges(client_id);
+        }
         self.reset_client(client_id, None, ClientReport::default());
     }
 
@@ -384,6 +389,9 @@ impl LockTable {
         let (mut dependents, mut revocation_times) = (Dependents::new(), Vec::new());
         for (partition, locks) in partitions.iter_mut().zip(partition_locks) {
             partition.holders.remove_client(client_id);
+            if let Some(fenced_id) = report.fenced_client_id {
+                partition.fenced_ranges.set_successor(fenced_id, client_id, self.get_time());
+            }
             partition.pending_reports.locks.insert(client_id, locks);
             partition.queue.remove_client(client_id, &mut dependents);
             for (_, revocation) in
@@ -422,6 +430,7 @@ impl LockTable {
                 .active_writers
                 .advance_time(now, |directory| partition.contention.is_contended(directory));
             evaluation.unblocked.flush_writer_queries(self, partition);
+            partition.fenced_ranges.remove_expired(now);
             partition.holders.sweep_stale_entries();
             partition.item_cache.evict_oldest_ranges();
             status.range_count += partition.holders.count_ranges();

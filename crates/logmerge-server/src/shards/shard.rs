@@ -270,6 +270,10 @@ impl Shard {
             ClientLockMessage::CheckOpenElsewhere { request_id, inode } => {
                 self.locks.check_open_elsewhere(stream, request_id, inode)
             }
+            ClientLockMessage::CheckFencedLocks { request_id, locks } => {
+                self.locks.check_fenced_locks(stream, request_id, &locks)
+            }
+            ClientLockMessage::AnnounceClose => stream.is_unregistering.store(true, Ordering::Relaxed),
             ClientLockMessage::GetView { .. } => unreachable!("the connection answers GetView"),
         }
         Ok(())
