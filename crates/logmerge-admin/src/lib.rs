@@ -144,6 +144,11 @@ impl AdminClient {
         self.call_leader(ServerRequest::EvictClient(client_id)).await.map(drop)
     }
 
+    /// Returns when the client is fenced. Its host must be off.
+    pub async fn evict_stopped_client(&self, client_id: ClientId) -> anyhow::Result<()> {
+        self.call_leader(ServerRequest::EvictStoppedClient(client_id)).await.map(drop)
+    }
+
     pub async fn list_contended_directories(&self) -> anyhow::Result<Vec<ContendedDirectory>> {
         match self.call_leader(ServerRequest::ListContendedDirectories).await? {
             ServerResponse::ContendedDirectories(directories) => Ok(directories),

@@ -218,6 +218,11 @@ impl FileSystem {
         self.shared.client.set_lease_observer(margin, observer);
     }
 
+    /// Identifies this client in a report of its exit. Returns `None` while it rejoins after a fence.
+    pub fn get_registration(&self) -> Option<crate::ClientRegistration> {
+        self.shared.client.get_registration()
+    }
+
     /// How often this client has been fenced and has rejoined.
     pub fn fence_count(&self) -> u64 {
         self.shared.fence_count.load(Ordering::Acquire)

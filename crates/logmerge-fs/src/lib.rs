@@ -61,7 +61,7 @@ pub use file::{File, MAX_ATOMIC_BYTES, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
 pub use logmerge_client::{InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock, run_in_background};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
-pub use logmerge_rpc::messages::{Refusal, RefusalReason, SpaceStatus};
+pub use logmerge_rpc::messages::{ClientRegistration, RaftPosition, Refusal, RefusalReason, SpaceStatus};
 pub use pages::{ContentsVersion, MapperId};
 pub use permissions::{CheckedItem, Credentials};
 pub use pins::InodePin;

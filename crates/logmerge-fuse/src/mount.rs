@@ -104,10 +104,11 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     })?;
     let describe_watchdog_error =
         |error: io::Error| io::Error::new(error.kind(), format!("start watchdog failed: {error}"));
-    let watchdog_command = port
+    let mut watchdog_command = port
         .watchdog
         .prepare_command(session.as_fd(), &root_path, device_commits.backing_device.get().copied())
         .map_err(describe_watchdog_error)?;
+    watchdog_command.args(&options.watchdog_arguments);
     if !options.legacy_kernel {
         port.enable_pruning(session.notifier());
     }

@@ -1,5 +1,6 @@
 //! The options of a mount.
 
+use std::ffi::OsString;
 use std::io;
 use std::path::PathBuf;
 
@@ -22,6 +23,8 @@ pub struct MountOptions {
     pub read_only: bool,
     /// The directory to mount instead of the root.
     pub subdirectory: Option<PathBuf>,
+    /// They follow [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT), for the program's own use. The watchdog runs in `/`.
+    pub watchdog_arguments: Vec<OsString>,
 }
 
 impl MountOptions {

@@ -58,6 +58,7 @@ async fn request_of_another_role_is_rejected() {
         (Role::Client, ServerRequest::ProbeStores),
         (Role::Store, ServerRequest::Finalize),
         (Role::Worker, ServerRequest::EvictClient(ClientId(1))),
+        (Role::Client, ServerRequest::EvictStoppedClient(ClientId(1))),
     ] {
         assert_rejected(&cluster, role, request, "permission denied").await;
     }

@@ -161,7 +161,7 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
 
 fn main() -> std::process::ExitCode {
     let result = match std::env::args_os().nth(1).unwrap_or_default().to_str() {
-        Some(logmerge_fuse::WATCHDOG_ARGUMENT) => logmerge_fuse::run_watchdog().map_err(Into::into),
+        Some(logmerge_fuse::WATCHDOG_ARGUMENT) => commands::mount::run_watchdog(),
         Some(logmerge_fuse::TLB_BARRIER_ARGUMENT) => logmerge_fuse::run_tlb_barriers().map_err(Into::into),
         _ => run_command(CommandLine::parse()),
     };

@@ -14,7 +14,8 @@ use bytes::Bytes;
 use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
 use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{
-    ClientLockMessage, ClientMessage, LockMode, MAX_REPORTED_REFUSALS, Refusal, SweepPermit,
+    ClientLockMessage, ClientMessage, ClientRegistration, LockMode, MAX_REPORTED_REFUSALS, Refusal,
+    SweepPermit,
 };
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -62,6 +63,17 @@ impl Client {
     /// Returns `None` while the client rejoins after a fence.
     pub fn get_client_id(&self) -> Option<logmerge_format::ClientId> {
         self.shared.state.read().session.client_id()
+    }
+
+    /// Like `get_client_id`, for a report of this process's exit.
+    pub fn get_registration(&self) -> Option<ClientRegistration> {
+        let state = self.shared.state.read();
+        let (client_id, record) = state.session.client_id().zip(state.process.last_position)?;
+        Some(ClientRegistration {
+            client_id,
+            position: record.position,
+            generation_nonce: record.generation_nonce,
+        })
     }
 
     /// The latest file time that this client has issued or seen.

@@ -236,3 +236,25 @@ async fn directory_stream_does_not_return_to_an_old_view_after_a_fence() {
     }
     assert_eq!(last_name.unwrap(), "09997");
 }
+
+#[tokio::test(start_paused = true)]
+async fn reported_exit_or_power_off_frees_the_locks_at_once_unless_the_cluster_was_restored() {
+    use logmerge_rpc::messages::ServerRequest::{EvictStoppedClient, ReportClientExit};
+    for report in ["exit", "power_off", "other_generation"] {
+        let (cluster, [client, other]) = start_cluster().await;
+        client.write("file", "data").await.unwrap();
+        client.commit().await.unwrap();
+        let registration = client.get_registration().unwrap();
+        let generation_nonce = !registration.generation_nonce;
+        cluster.network().isolate_host("client-0");
+        let request = match report {
+            "exit" => ReportClientExit(registration),
+            "power_off" => EvictStoppedClient(registration.client_id),
+            _ => ReportClientExit(ClientRegistration { generation_nonce, ..registration }),
+        };
+        cluster.call_leader(request).await;
+        let result = tokio::time::timeout(cluster.config().settings.lease / 10, other.read("file")).await;
+        let expected = (report != "other_generation").then(|| Ok(b"data".to_vec()));
+        assert_eq!(result.ok(), expected, "report={report}");
+    }
+}

@@ -6,7 +6,8 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use logmerge_fs::InodeNumber;
+use logmerge_format::ClientId;
+use logmerge_fs::{ClientRegistration, InodeNumber, RaftPosition};
 use memmap2::MmapRaw;
 use rustix::fs::{MemfdFlags, memfd_create};
 use rustix::time::{ClockId, clock_gettime};
@@ -41,6 +42,10 @@ pub struct SharedState {
     pub backing_abort_descriptor: AtomicI32,
     /// When the client stops using its caches, on `CLOCK_BOOTTIME`.
     pub expiry_nanos: AtomicU64,
+    /// 0 unless `registration_position` belongs to it.
+    client_id: AtomicU64,
+    /// The term, the index and the generation nonce.
+    registration_position: [AtomicU64; 3],
     /// Rises before and after each invalidation, so it is odd during one.
     pub phase: AtomicU64,
     /// The last phase that the mount process has seen.
@@ -63,6 +68,27 @@ impl SharedState {
         self.get_reply_error(phase).store(0, Ordering::SeqCst);
         self.phase.store(phase, Ordering::SeqCst);
         self.get_reply_error(phase - 1).store(1, Ordering::SeqCst);
+    }
+
+    /// The mount process can be killed at any instruction.
+    pub fn set_registration(&self, registration: ClientRegistration) {
+        let ClientRegistration { client_id, position, generation_nonce } = registration;
+        if self.client_id.load(Ordering::SeqCst) != client_id.0 {
+            self.client_id.store(0, Ordering::SeqCst);
+            let values = [position.term, position.index, generation_nonce];
+            for (field, value) in self.registration_position.iter().zip(values) {
+                field.store(value, Ordering::SeqCst);
+            }
+            self.client_id.store(client_id.0, Ordering::SeqCst);
+        }
+    }
+
+    /// Call it after the mount process has exited.
+    pub fn get_registration(&self) -> Option<ClientRegistration> {
+        let [term, index, generation_nonce] =
+            self.registration_position.each_ref().map(|field| field.load(Ordering::SeqCst));
+        let client_id = ClientId(Some(self.client_id.load(Ordering::SeqCst)).filter(|id| *id != 0)?);
+        Some(ClientRegistration { client_id, position: RaftPosition { term, index }, generation_nonce })
     }
 
     pub fn is_phase_acknowledged(&self) -> bool {

@@ -8,7 +8,8 @@
 //! 2. Drops the pages. If that needs replies, it resumes a stopped mount process, and kills one that it cannot resume.
 //! 3. Makes the sizes unbounded, so that every access needs a request.
 //!
-//! It repeats 2 and 3 when the mount process exits. See `journal/lease-expiry.md`.
+//! It repeats 2 and 3 when the mount process exits. If they are then known to be complete, it reports the exit, so that other
+//! clients need not wait for the lease. See `journal/lease-expiry.md`.
 
 mod abort;
 mod child;
@@ -238,6 +239,9 @@ impl Watchdog {
         Ok(AbortOnDropHandle::new(tokio::spawn(async move {
             let (mut handled_counts, mut _handler) = ((0, 0), None);
             loop {
+                if let Some(registration) = file_system.get_registration() {
+                    watchdog.memory.set_registration(registration);
+                }
                 let _ = tokio::time::timeout(lease / 20, timer.wait_for_expiry(&watchdog.memory)).await;
                 watchdog.update_expiry_state();
                 let counts @ (phase, _) = (watchdog.get_phase(), file_system.fence_count());

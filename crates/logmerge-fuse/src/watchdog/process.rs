@@ -6,6 +6,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
+use logmerge_fs::ClientRegistration;
+use parking_lot::Mutex;
 use rustix::io::Errno;
 use rustix::process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use tokio::time::{sleep, timeout};
@@ -27,6 +29,9 @@ const IDLE_PERIODS_PER_LEASE: u32 = 40;
 const RAISE_BATCH_LENGTH: usize = 256;
 const MAX_RAISING_THREAD_COUNT: usize = 64;
 
+/// Held during the report of an exit, which the end of the connection must not interrupt.
+static REPORT_LOCK: Mutex<()> = Mutex::new(());
+
 /// Runs between `fork` and `exec` of the watchdog.
 pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
     detach_from_signals()?;
@@ -35,7 +40,9 @@ pub fn prepare_process(parent_id: Pid) -> io::Result<()> {
 }
 
 /// The main function of the process that [`mount`](crate::mount) starts with [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT).
-pub fn run_watchdog() -> io::Result<()> {
+///
+/// Calls `report_exit` if the mount process has exited and its kernel can answer from no cache.
+pub fn run_watchdog(report_exit: impl AsyncFnOnce(ClientRegistration)) -> io::Result<()> {
     if std::env::args_os().next().is_some_and(|name| name == ABORT_PROCESS_NAME) {
         return run_abort_process();
     }
@@ -62,6 +69,12 @@ pub fn run_watchdog() -> io::Result<()> {
     // The last thread of the mount process may still come to wait for a request.
     if let Some(descriptor) = mount_process {
         wait_for_exit(&descriptor, None);
+    }
+    if let Some(registration) = state.get_registration()
+        && let _guard = REPORT_LOCK.lock()
+        && runtime.block_on(confirm_invalidation(state))
+    {
+        runtime.block_on(report_exit(registration));
     }
     // `fail_requests` ends the blocked notifications.
     runtime.block_on(wait_for_workers());
@@ -112,6 +125,7 @@ fn exit_with_connection(state: &SharedState) {
     // `umount -f` syncs the loop device, and must not wait for a stopped mount process.
     // SAFETY: the call reads one byte, and fails for the descriptor -1.
     unsafe { libc::write(state.backing_abort_descriptor.load(SeqCst), b"1".as_ptr().cast(), 1) };
+    let _guard = REPORT_LOCK.lock();
     std::process::exit(0);
 }
 
@@ -152,7 +166,7 @@ fn start_page_invalidation(state: &SharedState, predicate: impl Fn(&Slot) -> boo
 
 fn raise_sizes(state: &SharedState) {
     let inodes = Vec::from_iter(state.list_used_slots().map(|(inode, _)| inode));
-    let batches = parking_lot::Mutex::new(inodes.chunks(RAISE_BATCH_LENGTH));
+    let batches = Mutex::new(inodes.chunks(RAISE_BATCH_LENGTH));
     let raise_batches = || {
         for inode in std::iter::from_fn(|| batches.lock().next()).flatten() {
             raise_size(DEVICE, *inode, UNBOUNDED_BYTES);
@@ -228,6 +242,22 @@ async fn raise_sizes_within_margin(state: &SharedState, pages: &PageInvalidation
         pages.is_complete() || pages.has_reached_every_page() && state.is_phase_acknowledged()
     })
     .await;
+}
+
+/// Repeats the invalidation after the last thread of the mount process has exited, since until then it could send a reply. Returns
+/// whether every notification has taken effect.
+async fn confirm_invalidation(state: &SharedState) -> bool {
+    let pages = start_page_invalidation(state, |_| true);
+    let has_dropped_all = || pages.has_reached_every_page() && pages.count_blocked_notifications() == 0;
+    if timeout(state.get_lease() / MARGINS_PER_LEASE, wait_until(POLL_INTERVAL, has_dropped_all))
+        .await
+        .is_err()
+    {
+        return false;
+    }
+    raise_sizes(state);
+    // No notification works on an aborted connection, whose open files keep their pages.
+    is_connected(DEVICE)
 }
 
 async fn invalidate_after_exit(state: &SharedState) {

@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LeakedBlocks, LedgerChanges, LedgerPage,
-    LostNode, NodeReport, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe, ServerProbeAnswer,
-    SnapshotRequest, SnapshotResponse, StoreMembership, UpgradeStatus, WitnessRecord, WorkerRequest,
-    WorkerResponse,
+    LostNode, NodeReport, RaftPosition, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe,
+    ServerProbeAnswer, SnapshotRequest, SnapshotResponse, StoreMembership, UpgradeStatus, WitnessRecord,
+    WorkerRequest, WorkerResponse,
 };
 use crate::Role;
 
@@ -99,9 +99,23 @@ pub enum ServerRequest {
     FinalizeUpgrade(Version),
     /// The leader. Any voter answers it, by `Digest`.
     GetDigest { raft_index: u64 },
+    /// Clients. The process has exited, and no kernel answers for it. Answered by `Done` once it is fenced.
+    ReportClientExit(ClientRegistration),
+    /// Administrators. Like `EvictClient`, but does not wait for the lease, since its host is off. Answered by `Done` once it is
+    /// fenced.
+    EvictStoppedClient(ClientId),
     /// Any role. Any voter answers it, by `ServerAddresses`.
     #[serde(with = "VariantSince::<5>")]
     GetServerAddresses(()),
+}
+
+/// Identifies a client even to a cluster that has been restored since, and has issued its id again.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ClientRegistration {
+    pub client_id: ClientId,
+    /// Of an entry that follows the registration.
+    pub position: RaftPosition,
+    pub generation_nonce: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -39,10 +39,12 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
             NodeKind::Worker => &[Role::Worker],
             NodeKind::Client => &[Role::Client, Role::Admin],
         },
+        ReportClientExit(_) => &[Role::Client, Role::Admin],
         GetUpgradeStatus | FinalizeUpgrade(_) => &[Role::Admin],
         SetMergePaused(_)
         | Finalize
         | EvictClient(_)
+        | EvictStoppedClient(_)
         | Snapshot { .. }
         | AssessRecovery { .. }
         | Recover { .. }
@@ -274,13 +276,20 @@ impl Leader {
             ServerRequest::ListContendedDirectories => {
                 ServerResponse::ContendedDirectories(self.sessions.list_contended_directories())
             }
-            ServerRequest::EvictClient(client_id) => {
+            ServerRequest::ReportClientExit(registration) => {
+                self.sessions.fence_exited_client(registration).await.map_err(convert_not_leader)?;
+                ServerResponse::Done
+            }
+            ServerRequest::EvictClient(client_id) | ServerRequest::EvictStoppedClient(client_id) => {
                 if !self.leadership.read(|state| state.was_registered(client_id)) {
                     return Err(ServerError::Rejected(format!(
                         "no client has had this id (client_id={client_id})"
                     )));
                 }
                 self.sessions.evict_client(client_id).await.map_err(convert_not_leader)?;
+                if matches!(request, ServerRequest::EvictStoppedClient(_)) {
+                    self.sessions.fence_stopped_client(client_id).await.map_err(convert_not_leader)?;
+                }
                 ServerResponse::Done
             }
             ServerRequest::RegisterShardServer { address, process_nonce } => {

@@ -14,15 +14,15 @@ mod validation;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use logmerge_format::{ClientId, StoreId};
 use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
-    BlockingClient, ClientMessage, ClientRefusal, ContendedDirectory, CreditKind, MAX_BLOCKING_CLIENTS,
-    ServerMessage, StorePartition, SweepPermit,
+    BlockingClient, ClientMessage, ClientRefusal, ClientRegistration, ContendedDirectory, CreditKind,
+    MAX_BLOCKING_CLIENTS, ServerMessage, StorePartition, SweepPermit, WitnessRecord,
 };
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
@@ -66,6 +66,14 @@ struct Context {
     throttled_count: AtomicU64,
     message_count: Counter,
     commit_seconds: DurationHistogram,
+}
+
+/// A relayed stream's task is dropped with its connection. The soft state must still follow the command that it has proposed.
+async fn run_detached<T: Send + 'static, F: Future<Output = Result<T, NotLeader>> + Send + 'static>(
+    context: &Arc<Context>,
+    create_future: impl FnOnce(Arc<Context>) -> F,
+) -> Result<T, NotLeader> {
+    tokio::spawn(create_future(context.clone())).await.unwrap_or(Err(NotLeader))
 }
 
 impl Context {
@@ -137,6 +145,22 @@ impl Context {
         self.leases.lock().remove(&client_id);
         self.update_state(|state| state.remove_client(client_id, record));
         Ok(())
+    }
+
+    /// Fences a client that no longer uses its lease, without waiting for its end.
+    async fn fence_stopped_client(self: &Arc<Self>, client_id: ClientId) -> Result<(), NotLeader> {
+        self.get_lease(client_id).inspect(|lease| lease.lock().mark_fence_proposed());
+        run_detached(self, |context| async move { context.fence_client(client_id).await }).await
+    }
+
+    /// Whether the client that has seen `record` has run since before the cluster was restored.
+    async fn lacks_client_position(&self, mut record: WitnessRecord) -> Result<bool, NotLeader> {
+        let (applied_position, _) = self.leadership.get_applied_position().await?;
+        // The leader has every entry of its own term, but a shard host may have applied one sooner.
+        if record.position.term == applied_position.term {
+            record.position = applied_position;
+        }
+        self.leadership.lacks_entry(record).await
     }
 
     /// Fences a client whose process may rejoin, and then reclaim its advisory locks.
@@ -305,6 +329,23 @@ impl SessionService {
             lease.lock().stop_renewals();
         }
         eviction.await.map(drop)
+    }
+
+    /// Fences at once a client that is known to answer from no cache.
+    pub async fn fence_stopped_client(&self, client_id: ClientId) -> Result<(), NotLeader> {
+        self.context.fence_stopped_client(client_id).await
+    }
+
+    /// Like [`Self::fence_stopped_client`]. Does nothing if the id may belong to another client by now.
+    pub async fn fence_exited_client(&self, registration: ClientRegistration) -> Result<(), NotLeader> {
+        let ClientRegistration { client_id, position, generation_nonce } = registration;
+        let record =
+            WitnessRecord { position, generation_nonce, time: SystemTime::UNIX_EPOCH, store_count: 0 };
+        if !self.context.lacks_client_position(record).await? && self.context.get_lease(client_id).is_some() {
+            tracing::warn!(client_id = client_id.0, "fencing a client whose process has exited");
+            self.fence_stopped_client(client_id).await?;
+        }
+        Ok(())
     }
 
     /// No client registers until all are fenced, so none passes a cached item on to one that has rejoined.

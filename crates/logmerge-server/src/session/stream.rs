@@ -7,18 +7,18 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::ClientId;
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{ClientMessage, CommitOutcome, ServerMessage, WitnessRecord};
+use logmerge_rpc::messages::{ClientMessage, CommitOutcome, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_state::{ClusterState, Command, Output};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::Context;
 use super::admission::CreditRequest;
 use super::lease::SharedLease;
 use super::receive_progress::ProgressTimer;
 use super::soft_state::{StreamError, StreamId};
 use super::validation::validate_message;
+use super::{Context, run_detached};
 
 /// The stream is not read while this many of its messages wait for Raft.
 const MAX_PENDING_REPLIES: usize = 256;
@@ -69,14 +69,6 @@ pub(super) async fn serve_stream(
     let _ = stream.sender.send(&last_message);
 }
 
-/// A relayed stream's task is dropped with its connection. The soft state must still follow the command that it has proposed.
-async fn run_detached<T: Send + 'static, F: Future<Output = Result<T, NotLeader>> + Send + 'static>(
-    context: &Arc<Context>,
-    create_future: impl FnOnce(Arc<Context>) -> F,
-) -> Result<T, NotLeader> {
-    tokio::spawn(create_future(context.clone())).await.unwrap_or(Err(NotLeader))
-}
-
 fn convert_refusal(output: Output) -> StreamError {
     match output {
         Output::Fenced(_) => StreamError::Fenced,
@@ -100,19 +92,6 @@ struct Stream<'a> {
 }
 
 impl<'a> Stream<'a> {
-    async fn lacks_client_position(
-        context: &Context,
-        mut record: WitnessRecord,
-    ) -> Result<bool, StreamError> {
-        let leadership = &context.leadership;
-        let (applied_position, _) = leadership.get_applied_position().await?;
-        // The leader has every entry of its own term, but a shard host may have applied one sooner.
-        if record.position.term == applied_position.term {
-            record.position = applied_position;
-        }
-        Ok(leadership.lacks_entry(record).await?)
-    }
-
     async fn open_session(
         &mut self,
         receiver: &mut StreamReceiver<ClientMessage>,
@@ -127,7 +106,7 @@ impl<'a> Stream<'a> {
         };
         context.reference_clock.wait_for_reports(context.cluster_state.read(|state| state.max_time())).await;
         if let Some(record) = last_position
-            && Self::lacks_client_position(context, record).await?
+            && context.lacks_client_position(record).await?
         {
             tracing::error!(name, "refusing a client that has run since before the cluster was restored");
             self.sender.send(&ServerMessage::UnknownPosition)?;
@@ -259,8 +238,7 @@ impl<'a> Stream<'a> {
         let is_superseded = || lease.lock().stream_number != Some(id.stream_number);
         match message {
             ClientMessage::Close => {
-                lease.lock().mark_fence_proposed();
-                run_detached(context, |context| async move { context.fence_client(client_id).await }).await?;
+                context.fence_stopped_client(client_id).await?;
                 return Err(StreamError::Fenced);
             }
             ClientMessage::RenewLease { sent_at } => {

@@ -1,6 +1,7 @@
 //! Faults that are aimed at fences.
 
-use logmerge_rpc::messages::ServerRequest;
+use logmerge_rpc::messages::{ClientRegistration, RaftPosition, ServerRequest};
+use logmerge_rpc::{Role, ServerClient};
 use rand::prelude::*;
 use tokio::time::timeout;
 
@@ -27,6 +28,26 @@ impl FaultInjector<'_> {
             _ => second_cut,
         };
         self.inject_fault(second_fault, random).await;
+    }
+
+    /// Does for the killed processes of `host` what a watchdog does, or an operator if it `is_powered_off`.
+    pub(super) async fn report_exit(&self, host: &str, is_powered_off: bool) {
+        let Some(leader) = self.cluster.find_leader() else { return };
+        let (state, name_prefix) = (self.cluster.get_server_state(leader), format!("{host}/"));
+        let client = ServerClient::new(self.cluster.create_transport("watchdog", Role::Admin));
+        for (client_id, _) in state.get_clients().filter(|(_, name)| name.starts_with(&name_prefix)) {
+            let request = if is_powered_off {
+                ServerRequest::EvictStoppedClient(client_id)
+            } else {
+                let position = RaftPosition::default();
+                ServerRequest::ReportClientExit(ClientRegistration {
+                    client_id,
+                    position,
+                    generation_nonce: 0,
+                })
+            };
+            client.call_with_timeout(request, LEASE / 2).await.ok();
+        }
     }
 
     pub(super) async fn evict_client(&self, random: &mut Random) {

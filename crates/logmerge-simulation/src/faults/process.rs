@@ -100,7 +100,12 @@ impl FaultInjector<'_> {
             network.reset_connections(&host);
         }
         match target {
-            Target::Client(index) => self.clients.kill_client(index),
+            Target::Client(index) => {
+                self.clients.kill_client(index);
+                if duration.subsec_nanos().is_multiple_of(2) {
+                    self.report_exit(&host, is_power_loss).await;
+                }
+            }
             Target::Node(node) => {
                 if !matches!(kind, FaultKind::FailingDisk | FaultKind::FailedWriteback | FaultKind::FullDisk)
                 {

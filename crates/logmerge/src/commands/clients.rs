@@ -9,7 +9,8 @@ use crate::progress::create_spinner;
 
 const EXAMPLES: &str = "Examples:
   logmerge clients list
-  logmerge clients evict 17";
+  logmerge clients evict 17
+  logmerge clients evict 17 --powered-off";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
@@ -30,6 +31,9 @@ enum Action {
     Evict {
         /// The client's id
         id: u64,
+        /// Free the locks at once. Its host must be off or restarted: a running or suspended one would read old data
+        #[arg(long)]
+        powered_off: bool,
     },
 }
 
@@ -45,7 +49,11 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
                 print_line(format!("{:<8} {:>8.1}s  {name}", client.id.0, client.lease_age_seconds))
             })
         }
-        Action::Evict { id } => {
+        Action::Evict { id, powered_off: true } => {
+            admin.evict_stopped_client(ClientId(id)).await?;
+            print_line(format!("client {id} is evicted"))
+        }
+        Action::Evict { id, powered_off: false } => {
             let spinner = create_spinner("waiting for the client's lease to expire");
             // An eviction is soft state, so the request is repeated in case the leader changes.
             loop {

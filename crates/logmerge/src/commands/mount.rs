@@ -1,6 +1,6 @@
 //! `logmerge mount`
 
-use std::io;
+use std::io::{self, Write};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -9,7 +9,9 @@ use logmerge_admin::AdminClient;
 use logmerge_fs::{FileSystem, Options};
 use logmerge_fuse::MountOptions;
 use logmerge_merge::Worker;
-use logmerge_rpc::{Role, Transport};
+use logmerge_rpc::messages::{ClientRegistration, ServerRequest};
+use logmerge_rpc::{Role, ServerClient, Transport};
+use logmerge_runtime::ClusterConfig;
 
 use crate::mount_table::{is_mounted, reserve_mount_point, resolve_mount_point};
 use crate::options::{DaemonOptions, GlobalOptions};
@@ -92,6 +94,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         no_thread_placement,
         read_only,
         subdirectory,
+        watchdog_arguments: vec![std::path::absolute(options.get_config_path())?.into()],
     };
     let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
         Ok(mount) => mount,
@@ -108,6 +111,31 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     }
     mount.serve_until(termination, shutdown_timeout).await?;
     tracing::info!(mount_point = %path, "unmounted");
+    Ok(())
+}
+
+/// The main function of a mount's watchdog process, whose second argument is the configuration file.
+pub fn run_watchdog() -> anyhow::Result<()> {
+    let report_exit = async |registration| {
+        if let Err(error) = report_exit(registration).await {
+            // The reader of the standard error may have exited with the mount.
+            let _ = writeln!(
+                io::stderr(),
+                "report of the mount's exit failed, so its locks last until its lease ends: {error:#}"
+            );
+        }
+    };
+    Ok(logmerge_fuse::run_watchdog(report_exit)?)
+}
+
+async fn report_exit(registration: ClientRegistration) -> anyhow::Result<()> {
+    let config_path = PathBuf::from(std::env::args_os().nth(2).context("no configuration file was passed")?);
+    let transport = Transport::for_system(ClusterConfig::load(&config_path, &[])?, Role::Client)?;
+    // Long enough for a failover.
+    let timeout = transport.config().settings.lease / 2;
+    ServerClient::new(transport)
+        .call_with_timeout(ServerRequest::ReportClientExit(registration), timeout)
+        .await?;
     Ok(())
 }
 
