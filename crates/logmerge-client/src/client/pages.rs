@@ -3,7 +3,7 @@
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::LockMode;
 
-use crate::operation_log::Fingerprint;
+use crate::operation_log::{Fingerprint, Step};
 use crate::{Blocked, Client, Operation};
 
 impl Operation<'_> {
@@ -16,7 +16,13 @@ impl Operation<'_> {
         if self.state.process.invalidations.contains(inode) {
             return Err(self.mark_blocked());
         }
-        self.state.process.open_inodes.mark_cached(inode, mode, Fingerprint::for_item(&key, value.as_ref()));
+        if self.state.process.open_inodes.mark_cached(
+            inode,
+            mode,
+            Fingerprint::for_item(&key, value.as_ref()),
+        ) {
+            self.trace.add_step(Step::StartCaching(inode));
+        }
         Ok(())
     }
 

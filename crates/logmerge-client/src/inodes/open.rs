@@ -121,14 +121,16 @@ impl OpenInodes {
             .flat_map(|(first, last)| self.select_inodes(first..=last, |_| true))
     }
 
-    pub fn mark_cached(&self, inode: InodeNumber, mode: LockMode, fingerprint: Fingerprint) {
+    /// Returns whether the listener has had no copy.
+    pub fn mark_cached(&self, inode: InodeNumber, mode: LockMode, fingerprint: Fingerprint) -> bool {
         if !self.has_had_copies.load(Relaxed) {
             self.has_had_copies.store(true, Relaxed);
         }
         self.access_inode(inode, |open| {
             let mode = open.cached_mode.map_or(mode, |old| old.union(mode));
-            (open.cached_mode, open.copy) = (Some(mode), Some(ListenerCopy { mode, fingerprint }));
-        });
+            open.cached_mode = Some(mode);
+            open.copy.replace(ListenerCopy { mode, fingerprint }).is_none()
+        }) == Some(true)
     }
 
     /// Call it for each item that an operation puts.

@@ -95,6 +95,8 @@ pub(crate) enum Step {
     Scan(Box<Scan>),
     /// No other client had the inode open.
     CheckClosed(InodeNumber),
+    /// The listener has had no copy of the file.
+    StartCaching(InodeNumber),
     /// The listener has answered from its copy of the file, at unknown times up to here.
     EndCaching {
         inode: InodeNumber,

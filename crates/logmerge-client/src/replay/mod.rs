@@ -341,6 +341,7 @@ impl Replay {
             gate.take_released_inodes()
         };
         released_inodes.into_iter().for_each(|inodes| cached_files.record_release(inodes));
+        cached_files.advance_to(index);
         let is_verified = !self.has_changed_answer && !cached_files.has_unverified_files();
         let permission = if is_verified { Permission::AnyChange } else { Permission::NoDestruction };
         let mut result = self.repeat_steps(shared, None, permission).await?;

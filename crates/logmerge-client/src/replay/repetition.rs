@@ -115,7 +115,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
                 }
             }
             Step::UnknownAnswer | Step::UnknownCachedAnswer => return Err(Conflict::ChangedRead(None)),
-            Step::AddUid(_) => {}
+            Step::AddUid(_) | Step::StartCaching(_) => {}
             Step::UseDeleteCredit => self.operation.use_delete_credit(),
             Step::Put(ref key, ref value) => {
                 self.inspect_put(key, value)?;

@@ -256,6 +256,30 @@ async fn cached_pages_count_as_answers_before_every_removal() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn cached_pages_are_no_answer_before_their_caching_has_started() {
+    for was_cached_earlier in [false, true] {
+        let fixture @ Fixture { local, remote, .. } =
+            &Fixture::start(&[("result", "0"), ("first", ""), ("second", "")]).await;
+        let cache_result = async || {
+            let file = local.open_path("result").await.unwrap();
+            local.lock_for_kernel(file.inode(), LockMode::Shared, |_| ()).await.unwrap();
+            file
+        };
+        let earlier_file = if was_cached_earlier { Some(cache_result().await) } else { None };
+        local.remove_file("first").await.unwrap();
+        drop(earlier_file);
+        drop(cache_result().await);
+        local.remove_file("second").await.unwrap();
+        fixture.fence_local().await;
+        fixture.miss_change("first").await;
+        remote.remove_file("result").await.unwrap();
+        assert_eq!(fixture.rejoin().await, LOST_OPERATION);
+        assert_eq!(fixture.read_remote("first").await.is_some(), was_cached_earlier);
+        assert!(fixture.read_remote("second").await.is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn lock_file_that_another_node_took_and_released_protects_its_update() {
     let fixture @ Fixture { local, remote, .. } = &Fixture::start(&[("counter", "0")]).await;
     local.create(ROOT, "lock", 0o644).await.unwrap();
