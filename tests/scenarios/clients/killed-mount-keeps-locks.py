@@ -32,9 +32,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         return len(cluster.find_log_lines("fencing a client whose process has exited"))
 
     if not is_control:
-        cluster.signal_node("mount-1", signal.SIGSTOP)
-        run_command("umount", "-c", "-i", "-f", "-l", aborted, check=False)
-        cluster.signal_node("mount-1", signal.SIGKILL)
+        # A child that starts during the pause would block in closing its copies of the mount's descriptors.
+        script = 'kill -STOP "$0"; umount -c -i -f -l "$1"; kill -KILL "$0"'
+        run_command("sh", "-c", script, cluster.get_pid("mount-1"), aborted)
         cluster.signal_node("mount-0", signal.SIGKILL)
     start_time = time.monotonic()
     with open(remote / "file", "r+b") as file:
