@@ -27,6 +27,8 @@ failures, and the manual needed 686 words. Every fence also ended every file loc
 
 ## A failed writeback on a full file system
 
+The uid is [now refused](fenced-lock-history.md#a-failed-writeback) instead.
+
 At first only the file's next `rename` or `link` reported it. A review found the regression: after `mmap`, `close`, a store, `munmap` and `unlink` of the input, both files were lost and no call had failed.
 Version 0.3.0 failed the removals of that session for a minute.
 

@@ -55,7 +55,7 @@ A model that tested real mounts then found these:
 ## Directory times are answers
 
 A directory's time that `stat` has returned is compared like any other answer. So git, `realpath` and bash's `cd` get their uid [refused](bugs/clients-ancestor-stat-refuses-uid.md) if another node creates an unrelated name in an ancestor during a fence.
-The alternative, never comparing directory times, lost committed data in the [flag example](audit-fences.md#findings). A refusal is safe, so the comparison stays. How often it happens on a busy cluster is unmeasured.
+The alternative, never comparing directory times, lost committed data in the [flag example](audit-fences.md#findings). A refusal is safe, so the comparison stays, except in an [unseen replay](unseen-replays.md). How often it happens on a busy cluster is unmeasured.
 
 ## Measurements
 
