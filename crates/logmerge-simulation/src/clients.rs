@@ -62,7 +62,7 @@ impl Workload {
     async fn run_client(self, transport: Transport, name: String, process_id: ProcessId, thread_count: u32) {
         let _worker =
             transport.config().settings.mount_worker.then(|| Worker::start(transport.clone(), &name));
-        let client = self.connect_client(transport, name, process_id).await;
+        let client = self.connect_client(transport, name.clone(), process_id).await;
         let run_thread = async |index| {
             self.create_thread(&client, process_id, index)
                 .with_private_phases(PHASE_NANOSECONDS)
@@ -82,7 +82,7 @@ impl Workload {
         let resizes = self
             .sizes
             .as_ref()
-            .map(|sizes| sizes.run_resizes(&resizing_client, &self.history, &self.is_stopped));
+            .map(|sizes| sizes.run_resizes(&resizing_client, name, &self.history, &self.is_stopped));
         futures::join!(
             join_all(increments),
             join_all(resizes),
@@ -204,6 +204,11 @@ impl<'a> Clients<'a> {
     pub fn kill_client(&self, index: usize) {
         self.simulation.cluster.network().close_streams(&Self::format_host(index));
         self.simulation.scheduler.kill_process(&Self::format_host(index));
+    }
+
+    /// For a killed client.
+    pub fn drop_kernel_caches(&self, client_name: &str) {
+        self.workload.sizes.iter().for_each(|sizes| sizes.drop_cached_size(client_name));
     }
 
     pub fn start_client(&self, index: usize) {

@@ -24,6 +24,7 @@ struct CacheState {
 }
 
 struct SimulatedKernel {
+    client_name: String,
     environment: Environment,
     state: Mutex<CacheState>,
 }
@@ -74,6 +75,13 @@ pub(crate) struct SizeWorkload {
 }
 
 impl SizeWorkload {
+    /// Does what a watchdog does before it reports the exit of that client.
+    pub fn drop_cached_size(&self, client_name: &str) {
+        for kernel in self.kernels.lock().iter().filter(|kernel| kernel.client_name == client_name) {
+            kernel.state.lock().size_bytes = None;
+        }
+    }
+
     async fn open_and_extend(
         &self,
         client: &FileSystem,
@@ -110,9 +118,18 @@ impl SizeWorkload {
         result
     }
 
-    pub async fn run_resizes(&self, client: &FileSystem, history: &History, is_stopped: &AtomicBool) {
-        let kernel =
-            Arc::new(SimulatedKernel { environment: client.environment().clone(), state: Mutex::default() });
+    pub async fn run_resizes(
+        &self,
+        client: &FileSystem,
+        client_name: String,
+        history: &History,
+        is_stopped: &AtomicBool,
+    ) {
+        let kernel = Arc::new(SimulatedKernel {
+            client_name,
+            environment: client.environment().clone(),
+            state: Mutex::default(),
+        });
         self.kernels.lock().push(kernel.clone());
         client.set_kernel(Arc::<SimulatedKernel>::downgrade(&kernel));
         let lease_kernel = kernel.clone();

@@ -35,7 +35,8 @@ impl FaultInjector<'_> {
         let Some(leader) = self.cluster.find_leader() else { return };
         let (state, name_prefix) = (self.cluster.get_server_state(leader), format!("{host}/"));
         let client = ServerClient::new(self.cluster.create_transport("watchdog", Role::Admin));
-        for (client_id, _) in state.get_clients().filter(|(_, name)| name.starts_with(&name_prefix)) {
+        for (client_id, name) in state.get_clients().filter(|(_, name)| name.starts_with(&name_prefix)) {
+            self.clients.drop_kernel_caches(name);
             let request = if is_powered_off {
                 ServerRequest::EvictStoppedClient(client_id)
             } else {
