@@ -1,15 +1,16 @@
 //! Answers FUSE requests with calls of a [`FileSystem`](logmerge_fs::FileSystem), and keeps the kernel's caches coherent.
 //!
-//! The kernel caches only pages and sizes that the client has locked, and no name or attribute (I10). This crate reaches the kernel
+//! The kernel caches only what the client has locked (I10). This crate reaches the kernel
 //! only through the traits of [`port`], which `logmerge-fuse` implements.
 //!
 //! | Module | Job | Imports |
 //! |---|---|---|
 //! | `port` | The interface to the kernel and the watchdog | |
 //! | `sharded`, `handles` | Plain data structures | `port` |
-//! | `names` | Dentries, references to inodes, and directories that other nodes move | The first two rows |
-//! | `attributes` | Permissions, link counts and ACLs | The first two rows |
-//! | `pages` | Regular files' handles, sizes and pages | The first two rows |
+//! | `lease` | The TTLs of attributes and names | The first two rows |
+//! | `names` | Dentries, references to inodes, and directories that other nodes move | The first three rows |
+//! | `attributes` | Permissions, link counts and ACLs | The first three rows |
+//! | `pages` | Regular files' handles, sizes and pages | The first three rows |
 //! | `dispatch` | Requests, events of the library, and errnos | All of the above |
 
 #![forbid(unsafe_code)]
@@ -17,6 +18,7 @@
 mod attributes;
 mod dispatch;
 mod handles;
+mod lease;
 mod names;
 mod pages;
 pub mod port;

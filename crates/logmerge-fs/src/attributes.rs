@@ -31,11 +31,6 @@ impl FileSystem {
         self.run(|operation| Ok(Entry::load(operation, &key, LockMode::Shared)?.inode)).await
     }
 
-    /// Whether this client shares the right to change `directory` with others, which locking its time would revoke.
-    pub fn is_concurrent_writer(&self, directory: InodeNumber) -> bool {
-        self.shared.client.is_concurrent_writer(directory)
-    }
-
     /// The inodes that have a [`File`](crate::File), a [`Directory`](crate::Directory) or an [`InodePin`](crate::InodePin) on this client.
     pub fn list_open_inodes(&self) -> Vec<InodeNumber> {
         self.shared.client.list_open_inodes()

@@ -59,7 +59,10 @@ pub use directory::Directory;
 pub use error::{Error, ErrorKind, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
-pub use logmerge_client::{InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock, run_in_background};
+pub use logmerge_client::{
+    CachedAnswer, ExternalCache, InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock,
+    run_in_background,
+};
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
 pub use logmerge_rpc::messages::{ClientRegistration, RaftPosition, Refusal, RefusalReason, SpaceStatus};
 pub use pages::{ContentsVersion, MapperId};
@@ -68,5 +71,5 @@ pub use pins::InodePin;
 pub use rename::{RenameOutcome, RenameRequest};
 pub use spill_log::TEMPORARY_DIRECTORY;
 pub use types::*;
-pub use walks::WalkEntry;
+pub use walks::{AttributeAnswers, WalkEntry};
 pub use xattr::{MAX_XATTR_COUNT, MAX_XATTR_TOTAL_BYTES};

@@ -104,6 +104,7 @@ impl FileSystem {
         access: u32,
     ) -> Result<()> {
         let is_permitted = self.caller.uid == 0
+            || self.caller.uid == inode.value.uid && inode.value.mode >> 6 & access == access
             || self.is_checked_by_kernel(item, inode)
             || self.has_access(operation, inode, access, self.read_credentials())?;
         ensure(is_permitted, libc::EACCES)

@@ -1,9 +1,10 @@
 //! The reads of a path walk.
 
 use std::ffi::OsStr;
+use std::time::Duration;
 
-use logmerge_client::{InodeUse, LockMode, Operation};
-use logmerge_format::{InodeNumber, Key};
+use logmerge_client::{CachedAnswer, ExternalCache, InodeUse, LockMode, Operation};
+use logmerge_format::{DirectoryTimeValue, FixedValue, HybridTime, InodeNumber, Key};
 
 use crate::inode::{Entry, Inode};
 use crate::{Attributes, FileSystem, FileType, InodePin, Result};
@@ -16,9 +17,24 @@ pub struct WalkEntry {
     pub pin: Option<InodePin>,
     /// Set for a directory.
     pub directory_use: Option<InodeUse>,
+    /// Set for a directory, whose entry an [`ExternalCache`] may keep.
+    pub answer: Option<CachedAnswer>,
 }
 
+/// The inode item, and the time of a directory.
+pub type AttributeAnswers = (CachedAnswer, Option<CachedAnswer>);
+
 impl FileSystem {
+    /// Reports each later write and release of a lock to `cache`.
+    pub fn set_external_cache(&self, cache: std::sync::Arc<dyn ExternalCache>) {
+        self.shared.client.set_external_cache(cache)
+    }
+
+    /// Calls [`ExternalCache::take_ended_answers`], as each write and release does.
+    pub fn log_ended_answers(&self) {
+        self.shared.client.log_ended_answers()
+    }
+
     /// Like [`lookup`](Self::lookup), for a caller that keeps using the result. A replay does not compare its size and times.
     pub async fn lookup_for_walk(
         &self,
@@ -64,29 +80,49 @@ impl FileSystem {
                 operation.open_inode(inode.number)?;
             }
             let attributes = inode.read_complete_attributes(operation, false)?;
+            let answer =
+                inode.is_directory().then(|| operation.read_cached_answer(key.clone())).transpose()?;
             let directory_use = inode.is_directory().then(|| operation.use_inode(inode.number));
             let attributes = attributes.unwrap_or_else(|| inode.to_attributes());
-            Ok((WalkEntry { attributes, pin: None, directory_use }, is_pinned))
+            Ok((WalkEntry { attributes, pin: None, directory_use, answer }, is_pinned))
         };
         let (entry, is_pinned) = self.run(lookup).await?;
         Ok(WalkEntry { pin: is_pinned.then(|| InodePin::new(self, entry.attributes.inode)), ..entry })
     }
 
-    /// Without `locks_time`, a directory's mtime and ctime may omit changes to its entries. Also returns whether they are complete.
+    /// Without `locks_time`, a directory's mtime and ctime may omit changes to its entries. If they are complete, also returns
+    /// their items for an [`ExternalCache`].
     ///
     /// If this caller next opens `inode` or looks up a name in it, a replay does not compare the size and times.
     pub async fn get_attributes_for_walk(
         &self,
         inode: InodeNumber,
         locks_time: bool,
-    ) -> Result<(Attributes, bool)> {
+    ) -> Result<(Attributes, Option<AttributeAnswers>)> {
         self.run(|operation| {
             operation.declare_possible_permission_check(self.caller.id, inode);
             let inode = Inode::load(operation, inode, LockMode::Shared)?;
-            Ok(match inode.read_complete_attributes(operation, locks_time)? {
-                Some(attributes) => (attributes, true),
-                None => (inode.to_attributes(), false),
-            })
+            let Some(attributes) = inode.read_complete_attributes(operation, locks_time)? else {
+                return Ok((inode.to_attributes(), None));
+            };
+            let time_key = inode.is_directory().then(|| Key::for_directory_time(inode.number));
+            let time = time_key.map(|key| operation.read_cached_answer(key)).transpose()?;
+            Ok((attributes, Some((operation.read_cached_answer(Key::for_inode(inode.number))?, time))))
+        })
+        .await
+    }
+
+    /// Locks the time of `directory`, unless its entries have a committed change that is younger than `min_age`.
+    pub async fn lock_idle_directory_time(&self, directory: InodeNumber, min_age: Duration) -> Result<()> {
+        let bytes = self.shared.client.read_without_revoking(&Key::for_directory_time(directory)).await?;
+        let time = bytes.as_deref().map(DirectoryTimeValue::decode).transpose()?;
+        self.run(|operation| {
+            operation.declare_internal();
+            if time.is_none_or(|time| time.ctime + min_age.as_nanos() as HybridTime <= operation.read_clock())
+            {
+                operation.get_directory_time(directory)?;
+            }
+            Ok(())
         })
         .await
     }

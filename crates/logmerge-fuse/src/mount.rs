@@ -41,7 +41,7 @@ pub struct Mount {
     attachment: Option<(u64, OwnedFd)>,
     session_result: oneshot::Receiver<io::Result<()>>,
     _lease_task: AbortOnDropHandle<()>,
-    _fifo_task: AbortOnDropHandle<()>,
+    _cleanup_task: AbortOnDropHandle<()>,
     _writeback_task: AbortOnDropHandle<()>,
     /// Keeps the mounted directory usable after its removal.
     _subdirectory: Option<Directory>,
@@ -109,9 +109,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         .prepare_command(session.as_fd(), &root_path, device_commits.backing_device.get().copied())
         .map_err(describe_watchdog_error)?;
     watchdog_command.args(&options.watchdog_arguments);
-    if !options.legacy_kernel {
-        port.enable_pruning(session.notifier());
-    }
+    port.set_notifier(session.notifier());
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
 
     let attachment = get_mount_id(&root_path).zip(Some(session.as_fd().try_clone_to_owned()?));
@@ -127,15 +125,12 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     };
     tokio::task::spawn_blocking(attach).await??;
     port.watchdog.start_process(watchdog_command).map_err(describe_watchdog_error)?;
-    let fifo_state = state.clone();
     Ok(Mount {
         _subdirectory: subdirectory,
         _writeback_task: AbortOnDropHandle::new(tokio::spawn(
             state.clone().commit_modified_pages_periodically(),
         )),
-        _fifo_task: AbortOnDropHandle::new(tokio::spawn(
-            async move { fifo_state.release_unused_fifos().await },
-        )),
+        _cleanup_task: AbortOnDropHandle::new(tokio::spawn(state.clone().remove_unused_records())),
         state,
         port,
         device_commits,
@@ -189,6 +184,7 @@ impl Mount {
         let lease = state.file_system.environment().settings.lease;
         // After it has detached the mount, the call may wait for the commit.
         let unmount = timeout(lease, tokio::task::spawn_blocking(self.prepare_unmount())).await;
+        state.ttls.close().await;
         state.is_closing.store(true, Ordering::SeqCst);
         let invalidation_result = state.commits.invalidate_open_files(deadline.clone()).await;
         let close_result = state.commits.close_client(deadline).await;

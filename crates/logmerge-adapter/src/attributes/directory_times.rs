@@ -1,43 +1,35 @@
-//! Decides whether a GETATTR must lock a directory's time.
+//! Locks the times of the directories that walks pass through, so that their attributes can have a TTL.
 //!
-//! That lock revokes the directory's writer and forces its commit. `stat` needs it; the permission check of a path
-//! walk does not, but sends the same request. Only the caller's kernel stack tells them apart.
-//! See `journal/kernel-metadata-cache.md`.
+//! That lock revokes the directory's writers and forces their commits, and they then depend on this node for their next change.
+//! So it is taken only if the committed time is old, and no walk waits for it.
 
-use logmerge_fs::{FileSystem, InodeNumber};
+use std::time::Instant;
 
-use crate::port::{Callers, KernelPath};
+use logmerge_fs::{FileSystem, InodeNumber, run_in_background};
+
 use crate::sharded::{RecentMap, Sharded};
 
-/// The time is locked once in this many GETATTR requests, which cost about as much as one transfer of the lock. If
-/// nobody writes the directory, the lock stays and no stack is read.
-const REQUESTS_PER_LOCK: u32 = 256;
+/// The GETATTR requests that cost about as much as the two round trips for the lock.
+const REQUESTS_PER_ATTEMPT: u32 = 32;
+/// A change is committed within one interval.
+const MIN_AGE_INTERVALS: u32 = 2;
 
-/// For each directory, the GETATTR requests that found its time unlocked.
+/// For each directory, the GETATTR requests that have found its time unlocked since the last attempt, and the time of that.
 #[derive(Default)]
-pub struct DirectoryTimePolicy(Sharded<RecentMap<InodeNumber, u32, 256>>);
+pub struct DirectoryTimePolicy(Sharded<RecentMap<InodeNumber, (u32, Option<Instant>), 256>>);
 
 impl DirectoryTimePolicy {
-    pub fn should_lock_time(
-        &self,
-        directory: InodeNumber,
-        file_system: &FileSystem,
-        callers: &dyn Callers,
-    ) -> bool {
-        let count = self.count_request(directory);
-        // The lock may revoke many other writers, so a concurrent writer backs off exponentially.
-        let is_backoff_over = count.is_power_of_two() && count.ilog2().is_multiple_of(2);
-        count.is_multiple_of(REQUESTS_PER_LOCK)
-            && (is_backoff_over || !file_system.is_concurrent_writer(directory))
-            || !callers
-                .read_request_stack(file_system.caller().id)
-                .is_some_and(|stack| stack.is_in(KernelPath::PermissionCheck))
-    }
-
-    fn count_request(&self, directory: InodeNumber) -> u32 {
-        let mut counts = self.0.lock_shard(directory);
-        let count = counts.get_or_insert_with(directory, || 0);
-        *count = count.wrapping_add(1);
-        *count
+    pub fn record_unlocked_time(&self, directory: InodeNumber, file_system: &FileSystem) {
+        let min_age = file_system.environment().settings.commit_interval * MIN_AGE_INTERVALS;
+        let mut shard = self.0.lock_shard(directory);
+        let (count, attempt_time) = shard.get_or_insert_with(directory, Default::default);
+        *count = count.saturating_add(1);
+        if *count >= REQUESTS_PER_ATTEMPT && attempt_time.is_none_or(|time| time.elapsed() > min_age) {
+            (*count, *attempt_time) = (0, Some(Instant::now()));
+            let file_system = file_system.clone();
+            tokio::spawn(async move {
+                run_in_background(file_system.lock_idle_directory_time(directory, min_age)).await
+            });
+        }
     }
 }

@@ -46,7 +46,7 @@ impl KernelAttributes {
         Self { file_system, assignments, port, directory_time_policy, permissions, pending_removals }
     }
 
-    /// Called before each GETXATTR reply with an ACL, or with its absence. The kernel would cache that without a time limit (I10).
+    /// Keeps the kernel from caching the ACL in a GETXATTR reply, or its absence, which has no TTL (I10).
     pub async fn prepare_acl_reply(&self, caller: &FileSystem, inode: InodeNumber) {
         if !self.port.is_own_thread(caller.caller().id) {
             Box::pin(self.wait_for_own_threads(inode)).await;

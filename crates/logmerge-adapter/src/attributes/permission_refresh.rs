@@ -17,6 +17,7 @@ use logmerge_fs::{Attributes, FileSystem, InodeNumber, Owner, Result};
 
 use super::KernelAttributes;
 use super::evicted_owners::EvictedOwners;
+use crate::lease::TrackedReply;
 use crate::port::RefreshedFields;
 use crate::sharded::{RecentMap, Sharded};
 
@@ -40,12 +41,14 @@ fn get_permissions(attributes: &Attributes) -> Option<Permissions> {
 struct TrackedInode {
     /// Those of the last reply, if known.
     permissions: Option<Permissions>,
+    /// Unique, and replaced at each change of `permissions`.
+    version: u64,
     /// Set while the kernel may have other permissions.
     refresh: Option<Refresh>,
     /// The last refresh has left the kernel's permissions unknown.
     has_failed_refresh: bool,
     /// Set while the caller of a `chmod` or `chown` on this node may have yet to apply its reply.
-    local_refresh: Option<Refresh>,
+    local_refresh: Option<(Refresh, TrackedReply)>,
     /// A lower bound of the kernel's link count (see `link_counts`).
     min_link_count: u32,
 }
@@ -61,6 +64,7 @@ pub struct KernelPermissions {
     evicted_owners: EvictedOwners,
     inodes: Sharded<RecentMap<InodeNumber, TrackedInode, SHARD_INODE_COUNT>>,
     started_refresh_count: AtomicU64,
+    last_version: AtomicU64,
 }
 
 impl KernelPermissions {
@@ -77,11 +81,23 @@ impl KernelPermissions {
         }
         update(shard.get_or_insert_with(inode, || TrackedInode {
             permissions: attributes.and_then(get_permissions),
+            version: self.create_version(),
             refresh: None,
             has_failed_refresh: false,
             local_refresh: None,
             min_link_count: attributes.map_or(0, |attributes| attributes.link_count),
         }))
+    }
+
+    fn create_version(&self) -> u64 {
+        self.last_version.fetch_add(1, Ordering::Relaxed)
+    }
+
+    /// Returns `None` unless the kernel is known to have had no other permissions of `inode` since the result last changed.
+    pub fn get_version(&self, inode: InodeNumber) -> Option<u64> {
+        let shard = self.inodes.lock_shard(inode);
+        let tracked = shard.get(&inode)?;
+        (tracked.refresh.is_none() && !tracked.has_failed_refresh).then_some(tracked.version)
     }
 
     /// Records the attributes of a reply. Returns the pending refresh, if the kernel may have other permissions.
@@ -91,6 +107,7 @@ impl KernelPermissions {
             tracked.min_link_count = tracked.min_link_count.min(attributes.link_count);
             if tracked.permissions != permissions {
                 (tracked.permissions, tracked.refresh) = (permissions, Some(Refresh::default()));
+                tracked.version = self.create_version();
             }
             tracked.refresh.clone()
         })
@@ -113,7 +130,8 @@ impl KernelPermissions {
     }
 
     fn get_local_refresh(&self, inode: InodeNumber) -> Option<Refresh> {
-        self.inodes.lock_shard(inode).get(&inode)?.local_refresh.clone()
+        let (refresh, reply) = self.inodes.lock_shard(inode).get(&inode)?.local_refresh.clone()?;
+        reply.is_unconfirmed().then_some(refresh)
     }
 
     /// If `inode` has left the table, makes its next reply start a refresh.
@@ -123,11 +141,13 @@ impl KernelPermissions {
 
     /// Records the reply to a `chmod` or `chown` on this node, which the kernel never discards, but applies only when the caller
     /// next runs.
-    pub fn record_local_change(&self, attributes: &Attributes) {
+    pub fn record_local_change(&self, attributes: &Attributes, reply: TrackedReply) {
         self.update_inode(attributes.inode, None, |tracked| {
             let permissions = get_permissions(attributes);
             if tracked.permissions != permissions {
-                (tracked.permissions, tracked.local_refresh) = (permissions, Some(Refresh::default()));
+                (tracked.permissions, tracked.local_refresh) =
+                    (permissions, Some((Refresh::default(), reply)));
+                tracked.version = self.create_version();
             }
         });
         self.update_min_link_count(attributes.inode, |count| count.min(attributes.link_count));
@@ -255,7 +275,7 @@ impl KernelAttributes {
         }
         *has_run = true;
         self.permissions.update_inode(inode, None, |tracked| {
-            tracked.local_refresh.take_if(|pending| Arc::ptr_eq(pending, &refresh));
+            tracked.local_refresh.take_if(|(pending, _)| Arc::ptr_eq(pending, &refresh));
         });
     }
 }

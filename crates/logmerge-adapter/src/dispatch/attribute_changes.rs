@@ -85,7 +85,8 @@ impl MountState {
         };
         let assignment = self.prepare_attribute_assignment(caller, std::pin::pin!(change)).await?;
         if changes.permissions.or(changes.uid).or(changes.gid).is_some() {
-            self.attributes.permissions.record_local_change(&assignment.attributes);
+            let reply = self.ttls.track_reply(caller.caller().id);
+            self.attributes.permissions.record_local_change(&assignment.attributes, reply);
         } else {
             self.attributes.permissions.record_reply(&assignment.attributes);
         }

@@ -1,51 +1,94 @@
 //! Replies with attributes, whose size, permissions and link count the kernel applies together or discards together.
 
-use logmerge_fs::{Attributes, CheckedItem, FileSystem, InodeNumber, Result};
+use logmerge_fs::{AttributeAnswers, Attributes, CheckedItem, FileSystem, FileType, InodeNumber, Result};
 
 use super::state::MountState;
+use crate::lease::{ReadTicket, TtlGrant};
 use crate::pages::cache::{AttributeUse, RequestGuard};
-use crate::port::{CancellableReply, FileHandle, RequestId};
+use crate::port::{CancellableReply, FileHandle, KernelPath, RequestId};
 
 /// The contents of a reply to LOOKUP, GETATTR or CREATE. Must be dropped after that has been written.
 pub struct AttributeReply {
     pub attributes: Attributes,
+    /// Set if `attributes` are exact under the locks of this mount.
+    answer: Option<AttributeAnswers>,
     _guard: Option<RequestGuard>,
 }
 
 impl AttributeReply {
     pub fn new(attributes: Attributes) -> Self {
-        Self { attributes, _guard: None }
+        Self { attributes, answer: None, _guard: None }
     }
 }
 
 impl MountState {
-    /// Runs a GETATTR without a handle, which may be the start of a path walk.
+    /// Runs a GETATTR without a handle, which may be the start of a path walk. Returns `None` if it has answered the request.
     pub(super) async fn get_walk_attributes(
         &self,
         caller: &FileSystem,
         request_id: RequestId,
         inode: InodeNumber,
-    ) -> Result<AttributeReply> {
-        self.directories.wait_for_directory_moves(caller.caller().id, request_id, inode).await?;
-        self.directories.wait_for_moved_children(caller.caller().id, inode).await;
-        let found_type = self.names.thread_replies.record_getattr(caller.caller().id, inode);
+    ) -> Result<Option<AttributeReply>> {
+        let thread_id = caller.caller().id;
+        self.directories.wait_for_directory_moves(thread_id, request_id, inode).await?;
+        self.directories.wait_for_moved_children(thread_id, inode).await;
+        let found = self.names.thread_replies.finish_lookups(thread_id).filter(|found| found.0 == inode);
+        let ticket = self.ttls.start_read(inode);
         let result = self.read_requested_attributes(caller, inode).await.or_else(|error| {
             self.names.retained_inodes.find_deleted_directory(caller, inode, error).map(AttributeReply::new)
         });
         if let Err(error) = &result
             && let Some(reply) =
-                Box::pin(self.build_discarded_reply(caller.caller().id, inode, found_type, error)).await
+                Box::pin(self.build_discarded_reply(thread_id, inode, found.map(|found| found.1), error))
+                    .await
         {
-            return Ok(reply);
+            return Ok(Some(reply));
         }
-        let reply = result?;
-        self.names.thread_replies.record_attributes(
-            caller.caller(),
-            CheckedItem::Inode(inode),
-            (!self.attributes.has_failed_refresh(inode)).then_some(reply.attributes),
-        );
+        let mut reply = result?;
+        self.record_checked_attributes(caller, CheckedItem::Inode(inode), Some(reply.attributes));
+        let is_own_thread = self.port.is_own_thread(thread_id);
+        // An own thread looks for the dentries where the kernel has them.
+        if reply.attributes.file_type == FileType::Directory && !is_own_thread {
+            // Only a LOOKUP would check the caller's credentials.
+            if self.attributes.has_failed_refresh(inode) {
+                self.ttls.release_children(inode);
+            }
+            self.ttls.wait_for_released_children(inode).await;
+        }
         self.directories.wait_for_dentry_exchange(inode).await;
-        Ok(reply)
+        let (phase, ttl) = (self.port.get_phase(), self.ttls.duration());
+        let is_answered = !is_own_thread
+            && self.grant_ttl(ticket, thread_id, &mut reply).is_some_and(|_grant| {
+                self.port.try_send_reply(
+                    phase,
+                    request_id,
+                    CancellableReply::CachedAttributes(&reply.attributes, ttl),
+                )
+            });
+        Ok((!is_answered).then_some(reply))
+    }
+
+    /// The last step of a GETATTR.
+    fn grant_ttl(&self, ticket: ReadTicket, thread_id: u32, reply: &mut AttributeReply) -> Option<TtlGrant> {
+        let Attributes { inode, file_type, .. } = reply.attributes;
+        let answer = reply.answer.take().filter(|_| {
+            file_type == FileType::Directory
+                && !self.directories.has_moving_child(inode)
+                && self.attributes.permissions.get_version(inode).is_some()
+        })?;
+        self.ttls.grant_attributes(ticket, thread_id, answer)
+    }
+
+    /// Records the attributes of a reply, on which the kernel bases the caller's permission checks.
+    pub(super) fn record_checked_attributes(
+        &self,
+        caller: &FileSystem,
+        item: CheckedItem<'_>,
+        attributes: Option<Attributes>,
+    ) {
+        self.names.thread_replies.record_attributes(caller.caller(), item, || {
+            attributes.zip(self.attributes.permissions.get_version(attributes?.inode))
+        });
     }
 
     async fn read_requested_attributes(
@@ -68,14 +111,20 @@ impl MountState {
         inode: InodeNumber,
         usage: AttributeUse,
     ) -> Result<AttributeReply> {
-        let (mut attributes, is_complete) = caller.get_attributes_for_walk(inode, false).await?;
-        if !is_complete
-            && usage == AttributeUse::Stat
-            && self.attributes.directory_time_policy.should_lock_time(inode, caller, &*self.port)
-        {
-            (attributes, _) = caller.get_attributes_for_walk(inode, true).await?;
+        let (mut attributes, answer) = caller.get_attributes_for_walk(inode, false).await?;
+        if answer.is_none() && usage == AttributeUse::Stat {
+            // `stat` needs a directory's time. The permission check of a walk does not, but sends the same request.
+            let stack = match self.port.read_request_stack(caller.caller().id) {
+                None => self.port.wait_for_request_stack(caller.caller().id).await,
+                stack => stack,
+            };
+            if stack.is_some_and(|stack| stack.is_in(KernelPath::PermissionCheck)) {
+                self.attributes.directory_time_policy.record_unlocked_time(inode, &self.file_system);
+            } else {
+                (attributes, _) = caller.get_attributes_for_walk(inode, true).await?;
+            }
         }
-        let mut reply = AttributeReply::new(attributes);
+        let mut reply = AttributeReply { answer, ..AttributeReply::new(attributes) };
         self.prepare_attribute_reply(caller.caller().id, &mut reply, usage, true).await;
         Ok(reply)
     }

@@ -38,7 +38,9 @@ impl MountState {
         let file_type = match find_unrepeated_call(&*self.port, thread_id, error).await? {
             // The kernel checks no other type.
             UnrepeatedCall::Link => FileType::Regular,
-            UnrepeatedCall::AddWatch => found_type?,
+            UnrepeatedCall::AddWatch => {
+                found_type.or(self.directories.locations.is_tracked(inode).then_some(FileType::Directory))?
+            }
         };
         self.port.invalidate_attributes(inode);
         Some(AttributeReply::new(build_placeholder_attributes(inode, file_type, 0)))

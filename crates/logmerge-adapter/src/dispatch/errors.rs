@@ -28,7 +28,7 @@ pub enum RequestKind {
 }
 
 impl RequestKind {
-    fn is_mutation(&self) -> bool {
+    pub fn is_mutation(&self) -> bool {
         matches!(self, Self::Mutation | Self::Removal)
     }
 
@@ -39,8 +39,14 @@ impl RequestKind {
 }
 
 impl MountState {
-    /// Fails with an errno if the request must not run.
-    pub fn check_request(&self, kind: &RequestKind, thread_id: u32) -> Result<(), i32> {
+    /// Call it first for each request. Fails with an errno if that must not run.
+    pub fn start_request(&self, kind: &RequestKind, thread_id: u32) -> Result<(), i32> {
+        if kind.is_synchronous() {
+            self.ttls.confirm_reply(thread_id);
+        }
+        if kind.is_mutation() {
+            self.names.thread_replies.finish_lookups(thread_id);
+        }
         if kind.is_mutation() || matches!(kind, RequestKind::Ordinary) {
             self.check_caller(thread_id)?;
         }

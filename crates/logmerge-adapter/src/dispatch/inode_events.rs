@@ -25,7 +25,7 @@ impl MountState {
             }
             InodeEvent::MoveRequested(directory) => {
                 self.directories.start_submount_scan();
-                self.directories.pruner.prune_before_move(directory).await;
+                self.directories.pruner.prune_directory(directory).await;
                 self.directories.record_move_request(directory);
             }
             InodeEvent::Moved(directory) => {
@@ -37,6 +37,8 @@ impl MountState {
             }
             InodeEvent::OwnerChanged(inode) => {
                 self.directories.lookup_barrier.start_notification().await;
+                // The update would force a commit on the other node.
+                self.directories.pruner.prune_directory(inode).await;
                 if inode == self.port.root()
                     || self.directories.locations.may_be_cached(inode)
                     || self.file_system.list_open_inodes().contains(&inode)

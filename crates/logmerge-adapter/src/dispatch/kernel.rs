@@ -30,7 +30,8 @@ impl Kernel for MountState {
     }
 
     fn get_checked_attributes(&self, caller_id: u32, item: CheckedItem<'_>) -> Option<Attributes> {
-        self.names.thread_replies.get_attributes(caller_id, item)
+        let (attributes, version) = self.names.thread_replies.get_attributes(caller_id, item)?;
+        (self.attributes.permissions.get_version(attributes.inode) == Some(version)).then_some(attributes)
     }
 
     fn record_new_inode(&self, caller_id: u32, inode: InodeNumber) {

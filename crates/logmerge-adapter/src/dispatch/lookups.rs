@@ -1,12 +1,14 @@
 //! LOOKUP, whose reply can create, move or unhash the dentry of a directory.
 
 use std::ffi::OsStr;
+use std::time::Duration;
 
 use logmerge_fs::{CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry};
 use logmerge_runtime::HashSet;
 
 use super::attribute_replies::AttributeReply;
 use super::state::MountState;
+use crate::lease::TtlGrant;
 use crate::names::directories::lookup_barrier::LookupGuard;
 use crate::names::directories::move_retries::wait_until;
 use crate::names::directories::moved_directories::{CachedDirectory, Revalidation};
@@ -17,8 +19,11 @@ use crate::port::{ALIAS_DIRECTORY, KernelPath, build_placeholder_attributes};
 pub struct LookupReply {
     pub contents: AttributeReply,
     pub generation: u64,
-    _guard: Option<LookupGuard>,
+    pub entry_ttl: Duration,
+    _guards: LookupGuards,
 }
+
+type LookupGuards = (Option<LookupGuard>, Option<TtlGrant>);
 
 impl MountState {
     pub fn forget_inode(&self, inode: InodeNumber, lookup_count: u64) {
@@ -30,8 +35,13 @@ impl MountState {
         self.directories.locations.forget_inode(inode, lookup_count);
     }
 
-    pub async fn release_unused_fifos(&self) {
-        self.names.retained_inodes.release_unused_fifos(&self.file_system, &*self.port).await
+    /// Bounds the tables of FIFOs, directories and TTLs. Runs for as long as the mount.
+    pub async fn remove_unused_records(self: std::sync::Arc<Self>) {
+        tokio::join!(
+            self.names.retained_inodes.release_unused_fifos(&self.file_system, &*self.port),
+            self.directories.pruner.limit_cached_directories(),
+            self.ttls.clone().remove_expired_records(self.file_system.clone()),
+        );
     }
 
     pub async fn lookup_entry(
@@ -40,15 +50,18 @@ impl MountState {
         parent: InodeNumber,
         name: &OsStr,
     ) -> Result<LookupReply> {
-        let (contents, guard) = match self.port.is_own_thread(caller.caller().id) {
-            true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, None),
-            false if name == "." => (Box::pin(self.lookup_file_handle(caller, parent)).await?, None),
-            false if name == "/" => (Box::pin(self.revalidate_file_handle(caller, parent)).await?, None),
+        let (contents, guards) = match self.port.is_own_thread(caller.caller().id) {
+            true => (Box::pin(self.lookup_cached_entry(caller, parent, name)).await?, (None, None)),
+            false if name == "." => (Box::pin(self.lookup_file_handle(caller, parent)).await?, (None, None)),
+            false if name == "/" => {
+                (Box::pin(self.revalidate_file_handle(caller, parent)).await?, (None, None))
+            }
             false => (self.lookup_current_entry(caller, parent, name).await)
                 .map_err(|error| self.convert_restart_error(caller.caller().id, error))?,
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
-        Ok(LookupReply { contents, generation, _guard: guard })
+        let entry_ttl = if guards.1.is_some() { self.ttls.duration() } else { Duration::ZERO };
+        Ok(LookupReply { contents, generation, entry_ttl, _guards: guards })
     }
 
     /// For `open_by_handle_at`, if the kernel has evicted `inode`. It reports `ENOENT` as `ESTALE`. A directory is first looked up
@@ -123,8 +136,8 @@ impl MountState {
 
     /// The kernel looks up the two names of a rename in turn, and reports success without a request if they have one inode. Another
     /// node's rename in between must not cause that. So `result` is replaced with what the source names now. RENAME carries only
-    /// names, and its operation finds the true entries. Returns `false` if that would move a directory's dentry, so that the call
-    /// must be restarted.
+    /// names, and its operation finds the true entries. Returns `false` if the call must be restarted instead: if that would move a
+    /// directory's dentry, or if the lookups may belong to two calls, between which a TTL has saved the GETATTR.
     async fn separate_rename_target(
         &self,
         caller: &FileSystem,
@@ -137,18 +150,16 @@ impl MountState {
             self.names.file_names.record_name(found.inode, target);
             self.names.thread_replies.record_lookup(thread_id, target, found.inode, found.file_type)
         });
-        self.names.thread_replies.record_attributes(
-            caller.caller(),
-            item,
-            found.filter(|_| source.is_none()),
-        );
+        self.record_checked_attributes(caller, item, found.filter(|_| source.is_none()));
         let Some((found, (parent, name))) = found.zip(source) else { return true };
         let is_retrying = self.directories.retries.is_retrying(thread_id);
         let replacement =
             Box::pin(caller.lookup_rename_target((parent, &name), target, found.inode, is_retrying)).await;
         let has_directory = found.file_type == FileType::Directory
             || replacement.as_ref().is_ok_and(|entry| entry.directory_use.is_some());
-        if !has_directory {
+        let has_both_names = replacement.as_ref().is_ok_and(|entry| entry.attributes.inode == found.inode);
+        let is_replaced = !has_directory && (has_both_names || self.ttls.is_suspended_for(thread_id));
+        if is_replaced {
             if let Ok(entry) = &replacement {
                 self.wait_for_creator(thread_id, entry.attributes.inode).await;
             }
@@ -158,7 +169,7 @@ impl MountState {
             self.directories
                 .extend_uses(entries.filter_map(|entry| Some(entry.directory_use.as_ref()?.inode())));
         }
-        !has_directory
+        is_replaced
     }
 
     async fn lookup_current_entry(
@@ -166,7 +177,7 @@ impl MountState {
         caller: &FileSystem,
         parent: InodeNumber,
         name: &OsStr,
-    ) -> Result<(AttributeReply, Option<LookupGuard>)> {
+    ) -> Result<(AttributeReply, LookupGuards)> {
         let (directories, thread_id) = (&self.directories, caller.caller().id);
         let unhashed_directory = directories.locations.take_unhashed_directory(thread_id, parent, name);
         let cached_directory = directories.locations.find_revalidated_directory(parent, name);
@@ -184,7 +195,7 @@ impl MountState {
                 _ => return Err(error),
             }
         }
-        let mut has_waited = false;
+        let (mut has_waited, ticket) = (false, self.ttls.start_read(parent));
         let (mut result, mut guard) = self.read_current_entry(caller, parent, name, &mut has_waited).await;
         // The dentry has moved during this request, or `prepare_directory_reply` would fail its revalidation with `ESTALE`.
         let is_moving = |CachedDirectory { directory, has_name }| {
@@ -198,7 +209,7 @@ impl MountState {
         {
             drop(guard);
             if let Some(reply) = Box::pin(self.confirm_old_name(caller, cached, (parent, name))).await {
-                return Ok((reply, None));
+                return Ok((reply, (None, None)));
             }
             (result, guard) = Box::pin(self.read_current_entry(caller, parent, name, &mut has_waited)).await;
             if directories.has_found_submounts()
@@ -209,8 +220,7 @@ impl MountState {
                 drop(guard);
                 // Once the name has another directory's dentry, a late revalidation of this one could not be recognized.
                 if Box::pin(directories.has_submounts(directory)).await {
-                    Box::pin(directories.wait_for_revalidations(self.names.thread_replies.list_threads()))
-                        .await;
+                    Box::pin(directories.wait_for_revalidations()).await;
                 }
                 (result, guard) =
                     Box::pin(self.read_current_entry(caller, parent, name, &mut has_waited)).await;
@@ -228,7 +238,7 @@ impl MountState {
         if revalidation != Revalidation::Fails {
             self.names.resolved_names.record_lookup(thread_id, (parent, name), result.as_ref().ok());
         }
-        let WalkEntry { attributes, pin, directory_use } = result?;
+        let WalkEntry { attributes, pin, directory_use, answer } = result?;
         if needs_restart {
             return Err(directories.restart_call(thread_id, directory_use.map(|directory| directory.inode())));
         }
@@ -248,10 +258,17 @@ impl MountState {
             }
         };
         guard.take_if(|_| !may_splice);
+        if answer.is_some() && directories.locations.has_moved(attributes.inode) {
+            Box::pin(self.ttls.expire_name(attributes.inode)).await;
+        }
         let mut reply = AttributeReply::new(attributes);
         // A walk to a directory would wait for the lookup that creates its dentry.
         self.prepare_attribute_reply(thread_id, &mut reply, AttributeUse::Lookup, !may_splice).await;
-        Ok((reply, guard))
+        let grant = answer.filter(|_| !self.attributes.has_failed_refresh(parent)).and_then(|answer| {
+            let is_at_name = || directories.locations.try_cache_name(attributes.inode, (parent, name));
+            self.ttls.grant_name(ticket, thread_id, (attributes.inode, answer), is_at_name)
+        });
+        Ok((reply, (guard, grant)))
     }
 
     /// Returns a guard if the entry is a directory. `has_waited` is whether this LOOKUP's wait for a dentry move has timed out, as it
@@ -310,10 +327,13 @@ impl MountState {
     ) -> Result<bool> {
         let (directories, locations, directory) =
             (&self.directories, &self.directories.locations, directory_use.inode());
-        // The kernel refuses, with `ELOOP`, to move a dentry below itself. It does not report whether another move succeeds.
+        // The kernel refuses, with `ELOOP`, to move a dentry below itself. It does not report whether another move succeeds. If this is
+        // the target of a rename whose source was cached, it would report success without a request.
         if revalidation != Revalidation::Succeeds
             && (locations.list_ancestors(parent).contains(&directory)
-                || locations.needs_move(directory, parent, name) && directories.may_restart_call(thread_id))
+                || locations.needs_move(directory, parent, name) && directories.may_restart_call(thread_id)
+                || locations.may_be_cached_elsewhere(directory, (parent, name))
+                    && directories.may_use_cached_names(thread_id))
         {
             return Err(directories.restart_call(thread_id, Some(directory)));
         }

@@ -12,6 +12,7 @@ use logmerge_fs::{
 use super::attribute_changes::AssignmentReply;
 use super::state::MountState;
 use crate::attributes::RemovalGuard;
+use crate::lease::TtlGrant;
 use crate::names::ResolvedName;
 use crate::names::directories::KernelDirectories;
 use crate::port::RequestId;
@@ -61,14 +62,13 @@ impl MountState {
         from: (InodeNumber, OsString),
         to: (InodeNumber, OsString),
         mode: RenameMode,
-    ) -> Result<Option<RemovalGuard>> {
+    ) -> Result<(Option<RemovalGuard>, [Option<TtlGrant>; 2])> {
         let moved_count = if mode == RenameMode::Exchange { 2 } else { 1 };
         self.write_back_renamed_files(caller, &[&from, &to][..moved_count]).await;
         if self.port.is_own_thread(caller.caller().id) {
-            let exchange = self
-                .directories
-                .prepare_dentry_exchange([from, to], || self.names.thread_replies.list_threads());
-            return Box::pin(exchange).await.map(|()| None);
+            return Box::pin(self.directories.prepare_dentry_exchange([from, to]))
+                .await
+                .map(|()| Default::default());
         }
         let ((parent, name), (new_parent, new_name)) = (&from, &to);
         let names = &self.names.resolved_names;
@@ -87,6 +87,9 @@ impl MountState {
         let may_restart = self.directories.may_restart_call(caller.caller().id);
         let mut move_lock = self.directories.finish_move_retry(caller.caller().id);
         let directories = [source, exchanged].map(ResolvedName::get_directory);
+        let grants = [(directories[0], &to), (directories[1], &from)].map(|(directory, (parent, name))| {
+            Some(self.ttls.start_rename(caller.caller().id, directory?, (*parent, name)))
+        });
         let request = &RenameRequest {
             source: (*parent, name),
             target: (*new_parent, new_name),
@@ -121,6 +124,7 @@ impl MountState {
             self.run_removal(caller, pin!(rename), (directories, removed.get_directory()), may_restart).await;
         abort_guard.directories = [None; 2];
         let replaced = result?;
+        directories.into_iter().flatten().for_each(|directory| self.ttls.finish_rename(directory));
         self.directories.yield_to_dentry_moves(caller.caller().id, [*parent, *new_parent]);
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
@@ -133,7 +137,10 @@ impl MountState {
                 .retain_if_directory(caller, unlinked, removed.get_directory(), fence_count)
                 .await;
         }
-        Ok(self.prepare_removal_reply(caller, removed, replaced.map(|unlinked| unlinked.attributes)).await)
+        Ok((
+            self.prepare_removal_reply(caller, removed, replaced.map(|unlinked| unlinked.attributes)).await,
+            grants,
+        ))
     }
 
     pub async fn link_inode(

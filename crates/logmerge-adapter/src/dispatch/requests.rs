@@ -18,7 +18,7 @@ pub enum LockChange {
 }
 
 impl Context {
-    /// With a `handle`, the caller is `lseek` or a cached read, and uses the kernel's size. The request has then been answered.
+    /// With a `handle`, the caller is `lseek` or a cached read, and uses the kernel's size. Returns `None` if it has answered the request.
     pub async fn get_attributes(
         &self,
         inode: InodeNumber,
@@ -35,7 +35,7 @@ impl Context {
             }
             None => {
                 let request = pin!(self.get_walk_attributes(caller, *request_id, inode));
-                self.limit_wait_of_umount(inode, request).await.map(Some)
+                self.limit_wait_of_umount(inode, request).await
             }
         }
     }

@@ -8,6 +8,7 @@ use logmerge_fs::{FileSystem, InodeNumber};
 
 use super::commits::MountCommits;
 use crate::attributes::{KernelAttributes, PendingAssignments};
+use crate::lease::KernelTtls;
 use crate::names::KernelNames;
 use crate::names::directories::KernelDirectories;
 use crate::names::directories::moved_directories::DirectoryLocations;
@@ -29,6 +30,7 @@ pub struct MountState {
     pub options: AdapterOptions,
     pub is_closing: AtomicBool,
     pub port: Arc<dyn Port>,
+    pub ttls: Arc<KernelTtls>,
     pub files: Arc<OpenFiles>,
     pub(super) attributes: KernelAttributes,
     pub directories: Arc<KernelDirectories>,
@@ -46,9 +48,12 @@ impl MountState {
         locations: DirectoryLocations,
         options: AdapterOptions,
     ) -> Self {
+        let ttls = Arc::new(KernelTtls::new(file_system.environment(), port.clone()));
+        file_system.set_external_cache(ttls.clone());
         let files = Arc::new(OpenFiles::new(file_system.clone(), port.clone()));
         let attributes = KernelAttributes::new(file_system.clone(), files.clone(), port.clone());
-        let directories = Arc::new(KernelDirectories::new(file_system.clone(), port.clone(), locations));
+        let directories =
+            Arc::new(KernelDirectories::new(file_system.clone(), port.clone(), ttls.clone(), locations));
         Self {
             is_closing: AtomicBool::new(false),
             names: KernelNames::default(),
@@ -56,6 +61,7 @@ impl MountState {
             waits_for_writebacks: AtomicBool::new(false),
             options,
             port,
+            ttls,
             files,
             attributes,
             directories,

@@ -20,7 +20,7 @@ impl Context {
             return Box::pin(self.encode_status()).await;
         }
         let is_acl = AclKind::from_xattr_name(name).is_some();
-        if is_acl {
+        if is_acl && !self.ttls.may_cache_acl(inode) {
             self.attributes.prepare_acl_reply(&self.caller, inode).await;
         } else if name.as_bytes().starts_with(b"user.") {
             self.attributes.recheck_access(&self.caller, inode, libc::R_OK).await?;

@@ -149,6 +149,7 @@ pub trait Callers {
     async fn boost_delayed_threads(&self, thread_ids: Vec<u32>);
     /// The threads of this process and of its descendants. Blocks.
     fn list_own_threads(&self) -> Vec<u32>;
+    async fn list_all_threads(&self) -> Vec<u32>;
     /// The threads of the host that may use `inode`, and have made no progress during a scan that started after `start_time`.
     async fn list_delayed_users(&self, inode: InodeNumber, start_time: Instant) -> Vec<u32>;
 }

@@ -8,6 +8,9 @@ use tokio::sync::watch;
 
 use super::messages::{CancellableReply, RequestId};
 
+/// The inodes, and the names, that can have a TTL at once (I12).
+pub const MAX_TTL_COUNT: usize = 1 << 16;
+
 /// Keeps a file among those that the watchdog invalidates, until it is dropped.
 pub trait WatchedFile: Send + Sync {
     /// Called before the reply after which the kernel may have pages.
@@ -15,6 +18,9 @@ pub trait WatchedFile: Send + Sync {
 }
 
 pub trait Watchdog {
+    /// Sets the inode whose attributes and ACLs the watchdog invalidates for this slot. Called before a reply with a TTL.
+    fn publish_ttl(&self, slot_index: usize, inode: Option<InodeNumber>);
+
     /// Returns `None` if too many files are watched.
     fn watch_file(&self, inode: InodeNumber) -> Option<Arc<dyn WatchedFile>>;
 

@@ -61,13 +61,15 @@ pub struct WriteRequest {
     pub clears_setid: bool,
 }
 
-/// A reply that the watchdog can make the kernel refuse. Its TTLs are 0.
+/// A reply that the watchdog can make the kernel refuse.
 #[derive(Clone, Copy)]
 pub enum CancellableReply<'a> {
     /// To a READ.
     Data(&'a [Bytes]),
     /// To a GETATTR or SETATTR.
     Attributes(&'a Attributes),
+    /// To a GETATTR, with a TTL of under a second. That is 0 if the lease has expired when the reply is written.
+    CachedAttributes(&'a Attributes, std::time::Duration),
     /// To a LINK.
     Entry(&'a Attributes),
 }

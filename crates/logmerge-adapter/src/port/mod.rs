@@ -13,7 +13,7 @@ use std::time::Duration;
 pub use self::callers::{
     Call, Callers, EndRelativeRange, KernelPath, KernelStack, LockRange, Progress, ThreadStatus, WriteOrigin,
 };
-pub use self::lease::{Watchdog, WatchedFile, run_until_expiry, wait_for_lease};
+pub use self::lease::{MAX_TTL_COUNT, Watchdog, WatchedFile, run_until_expiry, wait_for_lease};
 pub use self::messages::{
     CancellableReply, FMODE_EXEC, FileHandle, GENERATION, OpenFlags, OpenMode, RequestId, SeekTarget,
     WriteRequest, build_placeholder_attributes,

@@ -40,6 +40,11 @@ pub trait Notifier {
         finish: Box<dyn FnOnce() + Send>,
     );
 
+    fn supports_expiry(&self) -> bool;
+
+    /// Ends the TTL of a dentry, for which it needs the parent's kernel lock. Returns `false` if the kernel cannot.
+    async fn expire_entry(&self, location: super::Location) -> bool;
+
     fn supports_pruning(&self) -> bool;
 
     /// Evicts those of `inodes` that are unused, in that order, and frees their pages.

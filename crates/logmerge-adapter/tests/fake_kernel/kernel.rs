@@ -85,6 +85,8 @@ implement_trait! {
         self.record_event(Event::Notification(inode, notification)).await;
         finish()
     };
+    @async fn expire_entry(&self, _: Location) -> bool = true;
+    fn supports_expiry(&self) -> bool = true;
     fn supports_pruning(&self) -> bool = false;
     @async fn prune_inodes(&self, _: Vec<InodeNumber>);
 }
@@ -92,6 +94,7 @@ implement_trait! {
 implement_trait! {
     Watchdog;
     fn watch_file(&self, _: InodeNumber) -> Option<Arc<dyn WatchedFile>> = Some(Arc::new(UnwatchedFile));
+    fn publish_ttl(&self, _: usize, _: Option<InodeNumber>) = ();
     fn get_phase(&self) -> u64 = 0;
     fn has_expired(&self) -> bool = false;
     fn subscribe_to_expiry(&self) -> watch::Receiver<bool> = self.is_expired.subscribe();
@@ -165,4 +168,5 @@ implement_trait! {
     @async fn wait_until_exiting(&self, _: u32, _: Duration);
     @async fn boost_delayed_threads(&self, _: Vec<u32>);
     fn list_own_threads(&self) -> Vec<u32>;
+    @async fn list_all_threads(&self) -> Vec<u32>;
 }

@@ -11,7 +11,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use logmerge_format::{InodeNumber, Key, KeyRange, Sequence};
+use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange, Sequence};
 use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{
     ClientLockMessage, ClientMessage, ClientRegistration, LockMode, MAX_REPORTED_REFUSALS, Refusal,
@@ -208,10 +208,12 @@ impl Client {
     }
 
     /// Reads `key` under its lock if this client holds that, and otherwise its committed value. So it revokes no lock, and can
-    /// miss other clients' uncommitted changes. Not for directory times or chunks.
+    /// miss other clients' uncommitted changes. A directory time is always the committed one. Not for chunks.
     pub async fn read_without_revoking(&self, key: &Key) -> Result<Option<Bytes>, ClientError> {
         let (shared, range) = (&self.shared, get_required_range(key));
-        if shared.state.lock().locks.held().is_held(&range, LockMode::Shared) {
+        if key.kind() != Some(KeyKind::DirectoryTime)
+            && shared.state.lock().locks.held().is_held(&range, LockMode::Shared)
+        {
             let read = |operation: &mut Operation<'_>| {
                 operation.declare_internal();
                 Ok(operation.get(key, LockMode::Shared)?)

@@ -1,4 +1,4 @@
-//! The locks of open files whose contents the [listener](crate::ClientListener) caches.
+//! The locks of items that the [listener](crate::ClientListener) or an [external cache](crate::ExternalCache) has copied.
 
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::LockMode;
@@ -62,15 +62,18 @@ impl Client {
         state.process.earlier_answers.finish_round();
     }
 
+    pub fn set_external_cache(&self, cache: std::sync::Arc<dyn crate::ExternalCache>) {
+        self.shared.state.lock().process.external_cache = Some(cache);
+    }
+
+    /// Calls [`ExternalCache::take_ended_answers`](crate::ExternalCache::take_ended_answers), as each write and release does.
+    pub fn log_ended_answers(&self) {
+        self.shared.state.read().log_ended_answers();
+    }
+
     /// Extends the deadline of the revocations that wait for an invalidation.
     pub fn report_invalidation_progress(&self) {
         self.shared.state.lock().revocation_delays.record_writeback();
-    }
-
-    /// Whether this client may write the time of `directory` but not read it.
-    pub fn is_concurrent_writer(&self, directory: InodeNumber) -> bool {
-        self.shared.state.lock().locks.held().get_mode(&Key::for_directory_time(directory))
-            == Some(LockMode::ConcurrentWrite)
     }
 
     /// The lock that a new operation could use. A hint, since it may be revoked at any time.

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use logmerge_format::{InodeGroup, InodeNumber, Key};
+use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::UsedInodes;
 use parking_lot::Mutex;
 
@@ -27,11 +27,6 @@ impl InodeUse {
     pub fn inode(&self) -> InodeNumber {
         self.inode
     }
-
-    /// For a caller that can no longer track this use. The client then uses the inode's whole group until it closes.
-    pub fn make_permanent(self) {
-        self.table.lock().permanent_groups.insert(self.inode.group());
-    }
 }
 
 impl Drop for InodeUse {
@@ -53,7 +48,6 @@ struct UsedInode {
 #[derive(Default)]
 pub(super) struct UseTable {
     inodes: BTreeMap<InodeNumber, UsedInode>,
-    permanent_groups: BTreeSet<InodeGroup>,
     reported: BTreeSet<UsedInodes>,
     /// Those of `reported` in which a use has ended since the last `take_ended_uses`.
     possibly_ended: BTreeSet<UsedInodes>,
@@ -74,9 +68,7 @@ impl UseTable {
 
     /// Records that this client holds no lock of `inodes`. Returns the uses that it must report first.
     pub fn record_release(&mut self, inodes: RangeInclusive<InodeNumber>) -> Vec<UsedInodes> {
-        let groups = self.permanent_groups.range(inodes.start().group()..=inodes.end().group());
-        let groups = groups.map(|group| UsedInodes::Group(*group));
-        let mut started = Vec::from_iter(groups.filter(|group| self.reported.insert(*group)));
+        let mut started = Vec::new();
         for (&inode, _) in self.inodes.range(inodes) {
             if self.unlocked.len() < MAX_REPORTED_USES {
                 self.unlocked.push(inode);
@@ -95,10 +87,7 @@ impl UseTable {
     pub fn take_ended_uses(&mut self) -> Vec<UsedInodes> {
         let candidates = std::mem::take(&mut self.possibly_ended);
         let has_ended = |unit: &UsedInodes| {
-            let inodes = unit.to_inode_range();
-            !self.permanent_groups.contains(&inodes.start().group())
-                && self.inodes.range(inodes).next().is_none()
-                && self.reported.remove(unit)
+            self.inodes.range(unit.to_inode_range()).next().is_none() && self.reported.remove(unit)
         };
         candidates.into_iter().filter(has_ended).collect()
     }
@@ -132,6 +121,8 @@ impl UseTable {
 
 #[cfg(test)]
 mod tests {
+    use logmerge_format::InodeGroup;
+
     use super::*;
 
     const ALL_INODES: RangeInclusive<InodeNumber> = InodeNumber(0)..=InodeNumber(u64::MAX);
@@ -151,7 +142,7 @@ mod tests {
     }
 
     #[test]
-    fn uses_beyond_the_limit_and_permanent_ones_are_reported_by_group() {
+    fn uses_beyond_the_limit_are_reported_by_group() {
         let (table, group) = (SharedUseTable::default(), InodeGroup(1));
         let mut uses =
             Vec::from_iter((0..=u16::MAX).map(|index| InodeUse::new(&table, InodeNumber::new(group, index))));
@@ -162,8 +153,5 @@ mod tests {
         assert_eq!(table.lock().take_ended_uses(), started[..MAX_REPORTED_USES]);
         drop(last_use);
         assert_eq!(table.lock().take_ended_uses(), [UsedInodes::Group(group)]);
-
-        InodeUse::new(&table, InodeNumber::new(group, 0)).make_permanent();
-        assert_eq!(table.lock().record_release(ALL_INODES), [UsedInodes::Group(group)]);
     }
 }

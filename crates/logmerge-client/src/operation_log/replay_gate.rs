@@ -1,7 +1,6 @@
 //! What the rest of the client knows of a replay: it holds back all other operations, and follows the releases.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
 use logmerge_format::{ClientId, InodeNumber, Key, KeyRange};
 use logmerge_rpc::messages::LockMode;
@@ -35,8 +34,8 @@ pub(crate) struct ReplayGate {
     last_released_index: Option<usize>,
     /// The last transaction that is being replayed.
     last_transaction: Option<TransactionHandle>,
-    /// The inodes that have become unreadable since the replay last asked.
-    released_inodes: Vec<RangeInclusive<InodeNumber>>,
+    /// The ranges that have become unreadable since the replay last asked.
+    released_ranges: Vec<KeyRange>,
     /// The files whose stores through mappings may be uncommitted.
     mapped_inodes: BTreeSet<InodeNumber>,
     has_restricted_mapped_file: bool,
@@ -69,10 +68,10 @@ impl ReplayGate {
         self.last_released_index = self.last_released_index.max(released.map(|lock| lock.last_index).max());
         let inodes = range.get_locked_inodes().map(|(first, last)| first..=last);
         self.has_restricted_mapped_file |=
-            inodes.clone().is_some_and(|inodes| self.mapped_inodes.range(inodes).next().is_some());
+            inodes.is_some_and(|inodes| self.mapped_inodes.range(inodes).next().is_some());
         if !retained.is_some_and(|mode| mode.includes(LockMode::Shared)) {
             self.has_lost_read_access = true;
-            self.released_inodes.extend(inodes);
+            self.released_ranges.push(range.clone());
         }
     }
 
@@ -102,8 +101,8 @@ impl ReplayGate {
         Self { phase: Phase::Replaying, fenced_client_id, last_transaction, mapped_inodes, ..Self::default() }
     }
 
-    pub(crate) fn take_released_inodes(&mut self) -> Vec<RangeInclusive<InodeNumber>> {
-        std::mem::take(&mut self.released_inodes)
+    pub(crate) fn take_released_ranges(&mut self) -> Vec<KeyRange> {
+        std::mem::take(&mut self.released_ranges)
     }
 
     pub(crate) fn start_finishing(&mut self) {

@@ -97,9 +97,9 @@ pub(crate) enum Step {
     CheckClosed(InodeNumber),
     /// The listener has had no copy of the file.
     StartCaching(InodeNumber),
-    /// The listener has answered from its copy of the file, at unknown times up to here.
+    /// The listener has answered from its copy of the item, at unknown times up to here.
     EndCaching {
-        inode: InodeNumber,
+        key: Key,
         fingerprint: Fingerprint,
     },
     /// Stands for answers that the log had no space for.

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use logmerge_format::InodeNumber;
+use logmerge_format::{FixedValue, InodeNumber, Key, KeyKind};
+use logmerge_rpc::messages::LockMode;
 
-use crate::Operation;
 use crate::operation_log::{ReadScope, Role, Step, TentativeAnswer, Trace};
+use crate::{Blocked, CachedAnswer, Operation};
 
 impl Operation<'_> {
     /// Names the user on whose behalf the operation runs. A replay stops at an operation whose user has lost a file lock.
@@ -41,8 +42,20 @@ impl Operation<'_> {
         self.trace.scope = ReadScope::Tentative { caller_id, inode, step: None };
     }
 
+    /// Reads `key` for an [`ExternalCache`](crate::ExternalCache). This adds no step to the log.
+    pub fn read_cached_answer(&mut self, key: Key) -> Result<CachedAnswer, Blocked> {
+        let value = match key.kind() {
+            Some(KeyKind::DirectoryTime) => {
+                self.read_directory_time(&key, LockMode::Shared)?.map(|time| time.encode())
+            }
+            _ => self.get_value(&key, LockMode::Shared)?.map(|value| value.bytes),
+        };
+        Ok(CachedAnswer::new(key, value.as_ref()))
+    }
+
     /// Logs an operation whose writes are being applied.
     pub(crate) fn log_change(&mut self) {
+        self.state.report_writes_to_cache(&self.writes);
         let (state, Trace { uid, role, steps, .. }) = (&*self.state, &mut self.trace);
         if state.process.replay_gate.is_closed() {
             return;

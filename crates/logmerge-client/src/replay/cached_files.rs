@@ -1,75 +1,76 @@
-//! The files from whose copies the listener has answered without an operation, as a kernel does for a mapping.
+//! The files and names from whose copies a kernel has answered without an operation, as it does for a mapping or during a TTL.
 //!
-//! The times of those answers are unknown. So each file must be unchanged before every destructive operation, from its first
+//! The times of those answers are unknown. So each item must be unchanged before every destructive operation, from its first
 //! `Step::StartCaching`, if that is logged, up to its last `Step::EndCaching`. It needs another check only after a release of its lock.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::RangeInclusive;
 
-use logmerge_format::{InodeNumber, Key, KeyKind};
+use logmerge_format::{FixedValue, Key, KeyRange};
 
-use crate::keys::parse_item_key;
 use crate::operation_log::{Fingerprint, Record, Step};
 
-struct CachedFile {
+struct CachedItem {
     /// Of the first record that can follow an answer from the copy.
     start_index: usize,
     /// Of the record with the last `EndCaching`.
     end_index: usize,
-    /// Of the inode item at the replay's position. `None` until the replay has created the file.
+    /// At the replay's position. `None` until the replay has created the item.
     fingerprint: Option<Fingerprint>,
 }
 
 #[derive(Default)]
 pub(super) struct CachedFiles {
-    files: BTreeMap<InodeNumber, CachedFile>,
-    /// The files whose `start_index` the replay has not reached.
-    later_files: BTreeSet<(usize, InodeNumber)>,
-    unverified_inodes: BTreeSet<InodeNumber>,
-}
-
-fn get_inode(key: &Key) -> Option<InodeNumber> {
-    (key.kind() == Some(KeyKind::Inode)).then(|| parse_item_key(key).inode)
+    items: BTreeMap<Key, CachedItem>,
+    unverified_keys: BTreeSet<Key>,
+    /// The items whose `start_index` the replay has not reached, the earliest last.
+    later_keys: Vec<(usize, Key)>,
 }
 
 impl CachedFiles {
     /// For a replay of `records` from `start_index` on.
     pub fn new(records: &[Record], start_index: usize) -> Self {
-        let mut files = BTreeMap::<InodeNumber, CachedFile>::new();
-        // The earliest step on an inode has the value that the replay must find.
+        let mut items = BTreeMap::<Key, CachedItem>::new();
+        // The earliest step on an item has the value that the replay must find.
         for (index, record) in records.iter().enumerate().skip(start_index).rev() {
             for step in record.steps.iter().rev() {
-                let (inode, fingerprint) = match step {
-                    &Step::EndCaching { inode, fingerprint } => {
-                        let file = CachedFile { start_index: 0, end_index: index, fingerprint: None };
-                        files.entry(inode).or_insert(file).start_index = 0;
-                        (Some(inode), Some(fingerprint))
+                let (key, fingerprint) = match step {
+                    Step::EndCaching { key, fingerprint } => {
+                        items
+                            .entry(key.clone())
+                            .or_insert(CachedItem { start_index: 0, end_index: index, fingerprint: None })
+                            .start_index = 0;
+                        (key, Some(*fingerprint))
                     }
                     Step::StartCaching(inode) => {
-                        files.entry(*inode).and_modify(|file| file.start_index = index);
+                        items.entry(Key::for_inode(*inode)).and_modify(|item| item.start_index = index);
                         continue;
                     }
-                    Step::Read { key, fingerprint, .. } => (get_inode(key), Some(*fingerprint)),
-                    Step::Put(key, _) => (get_inode(key), None),
+                    Step::Read { key, fingerprint, .. } => (key, Some(*fingerprint)),
+                    Step::Put(key, _) => (key, None),
+                    Step::TouchDirectory(directory, _) | Step::SetDirectoryMtime(directory, _) => {
+                        (&Key::for_directory_time(*directory), None)
+                    }
                     _ => continue,
                 };
-                if let Some(file) = inode.and_then(|inode| files.get_mut(&inode)) {
-                    file.fingerprint = fingerprint;
+                if let Some(item) = items.get_mut(key) {
+                    item.fingerprint = fingerprint;
                 }
             }
         }
-        let later_files = files.iter().map(|(inode, file)| (file.start_index, *inode)).collect();
-        Self { files, later_files, unverified_inodes: BTreeSet::new() }
+        let mut later_keys = Vec::from_iter(items.iter().map(|(key, item)| (item.start_index, key.clone())));
+        later_keys.sort_by_key(|(start_index, _)| std::cmp::Reverse(*start_index));
+        Self { items, later_keys, unverified_keys: BTreeSet::new() }
     }
 
     /// Call it before the change at `index`.
     pub fn advance_to(&mut self, index: usize) {
-        let started = self.later_files.extract_if(..=(index, InodeNumber(u64::MAX)), |_| true);
-        self.unverified_inodes.extend(started.map(|(_, inode)| inode));
+        while let Some((_, key)) = self.later_keys.pop_if(|(start_index, _)| *start_index <= index) {
+            self.unverified_keys.insert(key);
+        }
     }
 
-    pub fn is_cached(&self, inode: InodeNumber, index: usize) -> bool {
-        self.files.get(&inode).is_some_and(|file| (file.start_index..file.end_index).contains(&index))
+    pub fn is_cached(&self, key: &Key, index: usize) -> bool {
+        self.items.get(key).is_some_and(|item| (item.start_index..item.end_index).contains(&index))
     }
 
     /// Follows the writes of `record`, which has been repeated.
@@ -78,30 +79,30 @@ impl CachedFiles {
             let (key, value) = match step {
                 Step::Put(key, value) => (key, Some(value)),
                 Step::Delete(key) => (key, None),
+                Step::TouchDirectory(directory, time) | Step::SetDirectoryMtime(directory, time) => {
+                    (&Key::for_directory_time(*directory), Some(&time.encode()))
+                }
                 _ => continue,
             };
-            if let Some(file) = get_inode(key).and_then(|inode| self.files.get_mut(&inode)) {
-                file.fingerprint = Some(Fingerprint::for_item(key, value));
+            if let Some(item) = self.items.get_mut(key) {
+                item.fingerprint = Some(Fingerprint::for_item(key, value));
             }
         }
     }
 
-    pub fn record_release(&mut self, inodes: RangeInclusive<InodeNumber>) {
-        self.unverified_inodes.extend(self.files.range(inodes).map(|(inode, _)| *inode));
+    pub fn record_release(&mut self, range: &KeyRange) {
+        self.unverified_keys.extend(self.items.range(range.to_std_range()).map(|(key, _)| key.clone()));
     }
 
     pub fn has_unverified_files(&self) -> bool {
-        !self.unverified_inodes.is_empty()
+        !self.unverified_keys.is_empty()
     }
 
     /// The checks that must pass before the record at `index`.
     pub fn take_checks(&mut self, index: usize) -> Vec<Step> {
-        let inodes = std::mem::take(&mut self.unverified_inodes).into_iter();
-        inodes
-            .filter(|inode| self.is_cached(*inode, index))
-            .filter_map(|inode| {
-                Some(Step::EndCaching { inode, fingerprint: self.files[&inode].fingerprint? })
-            })
+        let keys = std::mem::take(&mut self.unverified_keys).into_iter();
+        keys.filter(|key| self.is_cached(key, index))
+            .filter_map(|key| Some(Step::EndCaching { fingerprint: self.items[&key].fingerprint?, key }))
             .collect()
     }
 }

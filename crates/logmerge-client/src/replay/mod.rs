@@ -125,11 +125,12 @@ impl Replay {
         if !records.is_empty() || !writable_files.is_empty() {
             mapped_inodes.extend(state.process.earlier_answers.iter_mapped_inodes());
             earlier_steps = state.process.earlier_answers.take_steps();
-            records.extend(cached_files.iter().map(|&(inode, copy)| Record {
-                uid: None,
-                role: Role::Call,
-                steps: vec![Step::EndCaching { inode, fingerprint: copy.fingerprint }],
-            }));
+            let file_steps = cached_files.iter().map(|&(inode, copy)| Step::EndCaching {
+                key: Key::for_inode(inode),
+                fingerprint: copy.fingerprint,
+            });
+            let steps = file_steps.chain(state.take_ended_answers());
+            records.extend(steps.map(|step| Record { uid: None, role: Role::Call, steps: vec![step] }));
         }
         let last_transaction = transactions.last().map(|last| last.0.clone());
         state.process.replay_gate =
@@ -335,12 +336,12 @@ impl Replay {
         cached_files: &mut CachedFiles,
     ) -> Result<Progress, ClientError> {
         let index = self.next_index;
-        let released_inodes = {
+        let released_ranges = {
             let gate = &mut shared.state.lock().process.replay_gate;
             self.has_changed_answer |= gate.may_have_hidden_store();
-            gate.take_released_inodes()
+            gate.take_released_ranges()
         };
-        released_inodes.into_iter().for_each(|inodes| cached_files.record_release(inodes));
+        released_ranges.iter().for_each(|range| cached_files.record_release(range));
         cached_files.advance_to(index);
         let is_verified = !self.has_changed_answer && !cached_files.has_unverified_files();
         let permission = if is_verified { Permission::AnyChange } else { Permission::NoDestruction };
@@ -370,7 +371,7 @@ impl Replay {
             (Err(Conflict::ChangedRead(Some(key))), Role::Append) => {
                 let inode = parse_item_key(&key).inode;
                 self.is_unseen = false;
-                self.has_changed_answer |= cached_files.is_cached(inode, index);
+                self.has_changed_answer |= cached_files.is_cached(&Key::for_inode(inode), index);
                 repeat_append(shared, record, inode).await?
             }
             (Err(conflict), _) => {

@@ -99,8 +99,8 @@ impl<'a, 'b> Repetition<'a, 'b> {
                     return Err(build_conflict(&key, value.as_ref(), fingerprint));
                 }
             }
-            Step::EndCaching { inode, fingerprint } => {
-                self.check_item(&Key::for_inode(inode), LockMode::Shared, fingerprint)?
+            Step::EndCaching { ref key, fingerprint } => {
+                self.check_item(key, LockMode::Shared, fingerprint)?
             }
             Step::Scan(ref scan) => {
                 if Fingerprint::for_items(&self.operation.scan(&scan.range, scan.mode, scan.limit)?)
@@ -273,7 +273,8 @@ pub(super) fn declare_step(operation: &mut Operation<'_>, step: &Step) {
         Step::Read { key, mode, .. } if key.kind() != Some(KeyKind::DirectoryTime) => {
             operation.declare_read(key, *mode)
         }
-        Step::EndCaching { inode, .. } | Step::ReadPermissions { inode, .. } => {
+        Step::EndCaching { key, .. } => operation.declare_read(key, LockMode::Shared),
+        Step::ReadPermissions { inode, .. } => {
             operation.declare_read(&Key::for_inode(*inode), LockMode::Shared)
         }
         Step::Put(key, _) | Step::WriteChunk { key, .. } => operation.declare_read(key, LockMode::Exclusive),

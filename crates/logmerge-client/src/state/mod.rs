@@ -112,6 +112,9 @@ impl State {
     /// Discards everything that belongs to the fenced client id. Returns its transactions, which are still pending.
     pub fn reset_registration(&mut self) -> Items {
         self.process.lease.clear_expiry();
+        if let Some(cache) = &self.process.external_cache {
+            cache.record_release(&logmerge_format::KeyRange::for_all_keys(), false);
+        }
         let open_inodes = self.process.open_inodes.to_vec();
         let mut commits = Commits::default();
         // A record may have applied unanswered, and the view of a listing outlives the fence.

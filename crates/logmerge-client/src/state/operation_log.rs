@@ -1,8 +1,12 @@
 //! Decides which answers are logged for a replay.
 
-use logmerge_format::InodeNumber;
+use logmerge_format::{InodeNumber, Key};
+use logmerge_rpc::messages::LockMode;
 
 use super::State;
+use crate::CachedAnswer;
+use crate::items::Changes;
+use crate::keys::{Restriction, is_permitted};
 use crate::operation_log::{Fingerprint, LogGrowth, OperationLog, Step};
 
 impl State {
@@ -34,15 +38,45 @@ impl State {
 
     /// Call it when the listener has stopped answering from its copy of `inode`.
     pub fn log_end_of_caching(&self, inode: InodeNumber, fingerprint: Fingerprint) {
+        self.log_cached_answer(Step::EndCaching { key: Key::for_inode(inode), fingerprint });
+    }
+
+    fn log_cached_answer(&self, step: Step) {
         if self.needs_answer_log() {
-            let steps = [Step::EndCaching { inode, fingerprint }].into_iter();
             let (log, settings) = (&self.items.open().log, &self.environment.settings);
             self.handle_log_growth(log.add_answers(
-                steps,
+                [step].into_iter(),
                 log.get_position(),
                 self.get_monotonic_time(),
                 settings,
             ));
         }
+    }
+
+    /// The steps for the answers that the external cache has stopped giving.
+    pub fn take_ended_answers(&self) -> impl Iterator<Item = Step> + use<> {
+        let answers = self.process.external_cache.as_ref().map(|cache| cache.take_ended_answers());
+        answers.into_iter().flatten().map(CachedAnswer::into_step)
+    }
+
+    pub fn log_ended_answers(&self) {
+        self.take_ended_answers().for_each(|step| self.log_cached_answer(step));
+    }
+
+    pub fn report_releases_to_cache(&self, restrictions: &[Restriction]) {
+        let Some(cache) = &self.process.external_cache else { return };
+        for (range, retained) in restrictions {
+            cache.record_release(range, is_permitted(LockMode::Shared, *retained));
+        }
+        self.log_ended_answers();
+    }
+
+    /// Call it before the writes are logged.
+    pub fn report_writes_to_cache(&self, writes: &Changes) {
+        let Some(cache) = &self.process.external_cache else { return };
+        for (key, change) in writes {
+            cache.record_write(key, change.value.as_ref());
+        }
+        self.log_ended_answers();
     }
 }

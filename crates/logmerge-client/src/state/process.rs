@@ -26,6 +26,7 @@ pub(crate) enum Lifecycle {
 #[derive(Default)]
 pub(crate) struct ProcessState {
     pub has_listener: bool,
+    pub external_cache: Option<std::sync::Arc<dyn crate::ExternalCache>>,
     pub hybrid_clock: HybridClock,
     pub lease: Lease,
     /// From the last `Opened`, advanced by each later view, allocation and commit.

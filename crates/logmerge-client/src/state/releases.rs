@@ -80,6 +80,7 @@ impl State {
     fn send_release(&mut self, revoking_shard_id: Option<ShardId>, mut release: Release) {
         tracing::trace!(ranges = ?release.ranges, revocation_id = release.revocation_id, "releasing locks");
         let ranges = release.ranges.clone();
+        self.report_releases_to_cache(&ranges);
         ranges.iter().for_each(|(range, retained)| self.get_use_protocol().prepare_release(range, *retained));
         if let Some(held_parts) =
             release.revocation_id.and_then(|_| self.locks.list_held_names(ranges.first()?))

@@ -571,7 +571,7 @@ async fn size_and_times_are_answers_unless_only_a_permission_check_has_read_them
         let attributes = local.metadata(path).await.unwrap();
         local.write("output", "data").await.unwrap();
         for _ in 0..1 + u32::from(has_stat) {
-            assert!(local.get_attributes_for_walk(attributes.inode, false).await.unwrap().1);
+            assert!(local.get_attributes_for_walk(attributes.inode, false).await.unwrap().1.is_some());
         }
         if attributes.file_type == FileType::Directory {
             local.lookup_for_walk(attributes.inode, "file".as_ref(), false).await.unwrap();

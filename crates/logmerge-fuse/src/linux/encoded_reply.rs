@@ -1,4 +1,4 @@
-//! Replies that are written without `fuser`, so that the watchdog can change their `error` field. Their TTLs are 0.
+//! Replies that are written without `fuser`, so that their `error` field and their TTL can change until the kernel reads them.
 
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
@@ -13,19 +13,25 @@ use super::convert::to_fuse_attributes;
 /// The inline size exceeds a request id and `fuse_entry_out`.
 type Fields = SmallVec<[u8; 256]>;
 
-/// `error` is the field of `fuse_out_header`, which the kernel reads during the write.
+/// After the request id and the seconds of the TTL.
+const TTL_NANOS_OFFSET: usize = 16;
+
+/// `error` is the field of `fuse_out_header`, and `ttl_nanos` that of a `CachedAttributes` reply.
 pub fn write_reply(
     device: BorrowedFd<'_>,
     request_id: RequestId,
     reply: CancellableReply<'_>,
     error: &AtomicU32,
+    ttl_nanos: &AtomicU32,
 ) -> io::Result<()> {
     let mut fields = Fields::from_slice(&request_id.0.to_ne_bytes());
     let mut data: &[Bytes] = &[];
     match reply {
         CancellableReply::Data(slices) => data = slices,
         // `fuse_attr_out`
-        CancellableReply::Attributes(attributes) => append_attributes(&mut fields, &[0, 0], attributes),
+        CancellableReply::Attributes(attributes) | CancellableReply::CachedAttributes(attributes, _) => {
+            append_attributes(&mut fields, &[0, 0], attributes)
+        }
         // `fuse_entry_out`
         CancellableReply::Entry(attributes) => {
             append_attributes(&mut fields, &[attributes.inode.0, GENERATION, 0, 0, 0], attributes)
@@ -34,8 +40,16 @@ pub fn write_reply(
     let length = size_of::<[u32; 2]>() + fields.len() + data.iter().map(Bytes::len).sum::<usize>();
     let length = (length as u32).to_ne_bytes();
     let to_part = |bytes: &[u8]| libc::iovec { iov_base: bytes.as_ptr() as _, iov_len: bytes.len() };
-    let error = libc::iovec { iov_base: error.as_ptr().cast(), iov_len: size_of::<u32>() };
-    let mut parts = SmallVec::<[_; 16]>::from_slice(&[to_part(&length), error, to_part(&fields)]);
+    let to_word =
+        |word: &AtomicU32| libc::iovec { iov_base: word.as_ptr().cast(), iov_len: size_of::<u32>() };
+    let mut parts = SmallVec::<[_; 16]>::from_slice(&[to_part(&length), to_word(error)]);
+    match reply {
+        CancellableReply::CachedAttributes(..) => {
+            let (head, tail) = fields.split_at(TTL_NANOS_OFFSET);
+            parts.extend([to_part(head), to_word(ttl_nanos), to_part(&tail[size_of::<u32>()..])])
+        }
+        _ => parts.push(to_part(&fields)),
+    }
     parts.extend(data.iter().map(|bytes| to_part(bytes)));
     // SAFETY: the kernel only reads `parts`, which are valid.
     let is_written = unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), parts.len() as _) } >= 0;

@@ -209,6 +209,12 @@ impl Callers for LinuxPort {
         process::list_descendant_threads(vec![std::process::id()])
     }
 
+    async fn list_all_threads(&self) -> Vec<u32> {
+        // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
+        tokio::task::yield_now().await;
+        spawn_blocking(process::list_all_threads).await.unwrap_or_default()
+    }
+
     async fn list_delayed_users(&self, inode: InodeNumber, start_time: Instant) -> Vec<u32> {
         self.thread_scans.list_delayed_users(inode, start_time).await
     }

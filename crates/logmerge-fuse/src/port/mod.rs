@@ -7,6 +7,7 @@ mod own_mount;
 use std::io;
 use std::os::fd::OwnedFd;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use logmerge_adapter::DirectoryLocations;
@@ -27,8 +28,9 @@ pub struct LinuxPort {
     pub watchdog: Arc<Watchdog>,
     /// A duplicate of the descriptor from which requests are read.
     pub reply_device: OnceLock<OwnedFd>,
-    /// Unset if the kernel cannot prune.
-    pruning_notifier: OnceLock<fuser::Notifier>,
+    pub can_expire_entries: AtomicBool,
+    can_prune: AtomicBool,
+    notifier: OnceLock<fuser::Notifier>,
     barrier_processes: Arc<BarrierProcesses>,
     shared_mappings: SharedMappings,
     thread_scans: ThreadScans,
@@ -53,7 +55,9 @@ impl LinuxPort {
                 !options.no_thread_placement,
             )?,
             reply_device: OnceLock::new(),
-            pruning_notifier: OnceLock::new(),
+            can_expire_entries: AtomicBool::default(),
+            can_prune: AtomicBool::default(),
+            notifier: OnceLock::new(),
             barrier_processes: Arc::default(),
             shared_mappings: SharedMappings::default(),
             thread_scans: ThreadScans::new(environment),
@@ -61,10 +65,8 @@ impl LinuxPort {
         })
     }
 
-    /// Does nothing if the kernel cannot prune.
-    pub fn enable_pruning(&self, notifier: fuser::Notifier) {
-        if notifier.prune(&[]).is_ok() {
-            self.pruning_notifier.get_or_init(|| notifier);
-        }
+    pub fn set_notifier(&self, notifier: fuser::Notifier) {
+        self.can_prune.store(!self.options.legacy_kernel && notifier.prune(&[]).is_ok(), Ordering::Relaxed);
+        self.notifier.get_or_init(|| notifier);
     }
 }

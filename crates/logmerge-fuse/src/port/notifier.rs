@@ -2,11 +2,13 @@
 
 use std::os::fd::AsFd;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
 use async_trait::async_trait;
 use fuser::INodeNo;
 use logmerge_adapter::port::{
-    CancellableReply, NotificationWait, Notifier, PageNotification, RequestId, Watchdog, WatchedFile,
+    CancellableReply, Location, NotificationWait, Notifier, PageNotification, RequestId, Watchdog,
+    WatchedFile,
 };
 use logmerge_fs::InodeNumber;
 use tokio::sync::watch;
@@ -16,6 +18,7 @@ use crate::linux::blocking::spawn_unqueued;
 use crate::linux::convert::to_node_id;
 use crate::linux::encoded_reply::write_reply;
 use crate::linux::notifications::{drop_pages, invalidate_attributes, raise_size, run_until_blocked};
+use crate::watchdog::ttls::call_with_ttl;
 
 #[async_trait]
 impl Notifier for LinuxPort {
@@ -52,12 +55,24 @@ impl Notifier for LinuxPort {
         }
     }
 
+    fn supports_expiry(&self) -> bool {
+        self.can_expire_entries.load(Ordering::Relaxed)
+    }
+
+    async fn expire_entry(&self, (parent, name): Location) -> bool {
+        let notifier = self.notifier.get().filter(|_| self.supports_expiry());
+        let Some(notifier) = notifier.cloned() else { return false };
+        let parent = to_node_id(parent, self.own_mount.root());
+        // `fuser` reports a missing dentry as a success.
+        matches!(spawn_unqueued(move || notifier.expire_entry(parent, &name)).await, Ok(Ok(())))
+    }
+
     fn supports_pruning(&self) -> bool {
-        self.pruning_notifier.get().is_some()
+        self.can_prune.load(Ordering::Relaxed)
     }
 
     async fn prune_inodes(&self, inodes: Vec<InodeNumber>) {
-        let Some(notifier) = self.pruning_notifier.get().cloned() else { return };
+        let Some(notifier) = self.notifier.get().cloned() else { return };
         let node_ids = Vec::from_iter(inodes.into_iter().map(|inode| INodeNo(inode.0)));
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || notifier.prune(&node_ids)).await {
             tracing::debug!(%error, "prune notification failed");
@@ -66,6 +81,11 @@ impl Notifier for LinuxPort {
 }
 
 impl Watchdog for LinuxPort {
+    fn publish_ttl(&self, slot_index: usize, inode: Option<InodeNumber>) {
+        let node_id = inode.map_or(0, |inode| to_node_id(inode, self.own_mount.root()).0);
+        self.watchdog.memory.ttl_node_ids[slot_index].store(node_id, Ordering::SeqCst);
+    }
+
     fn watch_file(&self, inode: InodeNumber) -> Option<Arc<dyn WatchedFile>> {
         Some(Arc::new(self.watchdog.watch_file(inode)?))
     }
@@ -84,8 +104,14 @@ impl Watchdog for LinuxPort {
 
     fn try_send_reply(&self, phase: u64, request_id: RequestId, reply: CancellableReply<'_>) -> bool {
         let device = self.reply_device.get().expect("reply_device is set before the first request");
-        let result =
-            write_reply(device.as_fd(), request_id, reply, self.watchdog.memory.get_reply_error(phase));
+        let memory = &self.watchdog.memory;
+        let write = |ttl_nanos: &_| {
+            write_reply(device.as_fd(), request_id, reply, memory.get_reply_error(phase), ttl_nanos)
+        };
+        let result = match reply {
+            CancellableReply::CachedAttributes(_, ttl) => call_with_ttl(memory, ttl, write),
+            _ => write(&AtomicU32::new(0)),
+        };
         !result.is_err_and(|error| error.raw_os_error() == Some(libc::EINVAL))
     }
 

@@ -78,6 +78,10 @@ impl Filesystem for RequestHandler {
     fn init(&mut self, _: &Request, config: &mut KernelConfig) -> io::Result<()> {
         // Linux 6.16 has this version.
         self.state.waits_for_writebacks.store(config.kernel_abi() >= Version(7, 44), Ordering::Relaxed);
+        // If this process is killed during a blocked expiry, the watchdog must be able to take over the request that blocks it.
+        let can_expire =
+            config.capabilities().contains(InitFlags::FUSE_HAS_EXPIRE_ONLY | InitFlags::FUSE_HAS_RESEND);
+        self.port.can_expire_entries.store(can_expire && !self.port.options.legacy_kernel, Ordering::Relaxed);
         let features = negotiate_features(&self.port.options, config)?;
         self.state.files.set_direct_io_mmap(features.contains(InitFlags::FUSE_DIRECT_IO_ALLOW_MMAP));
         Ok(())

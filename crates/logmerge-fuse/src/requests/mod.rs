@@ -122,7 +122,7 @@ impl RequestHandler {
         if !self.port.watchdog.has_started() && !self.port.own_mount.is_own_thread(request.pid()) {
             self.port.watchdog.wait_until_started();
         }
-        if let Err(errno) = self.state.check_request(&kind, request.pid()) {
+        if let Err(errno) = self.state.start_request(&kind, request.pid()) {
             return reply.send_error(Errno::from_i32(errno));
         }
         let (state, request_id, thread_id) = (&self.state, request.request_id(), request.pid());
@@ -132,11 +132,18 @@ impl RequestHandler {
         if self.port.watchdog.has_started() {
             populate_request_buffer(request);
         }
-        let is_removal = matches!(kind, RequestKind::Removal);
-        let finish = move |state: &MountState, result: Result<T>| match result {
-            Ok(output) => send(reply, output),
-            Err(error) if is_removal && error.errno() == libc::EINTR => reply.send_error(Errno::ECANCELED),
-            Err(error) => reply.send_error(Errno::from_i32(state.convert_error(thread_id, &error))),
+        let (is_mutation, is_removal) = (kind.is_mutation(), matches!(kind, RequestKind::Removal));
+        let finish = move |state: &MountState, result: Result<T>| {
+            if is_mutation && result.is_err() {
+                state.ttls.invalidate_changed_items();
+            }
+            match result {
+                Ok(output) => send(reply, output),
+                Err(error) if is_removal && error.errno() == libc::EINTR => {
+                    reply.send_error(Errno::ECANCELED)
+                }
+                Err(error) => reply.send_error(Errno::from_i32(state.convert_error(thread_id, &error))),
+            }
         };
         let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };
         let (context, _runtime_guard) =

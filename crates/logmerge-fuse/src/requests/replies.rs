@@ -16,9 +16,7 @@ use crate::linux::convert::{PAGE_BYTES, to_fuse_attributes, to_fuse_file_type};
 
 /// About the space of an empty file in a log tree.
 const NEW_INODE_BYTES: u64 = 128;
-/// The TTL of every name and attribute (I10). The kernel starts a TTL, and applies its own changes to its cache, only when the calling
-/// thread next runs. No request reports that, so any other TTL can outlast the lock under which the reply was true.
-/// See `journal/bugs/names-changing-mount-answers-from-cache.md`.
+/// Of every name and attribute that the adapter has not granted another (I10).
 const TTL: &Duration = &Duration::ZERO;
 
 fn encode_open((handle, mode): OpenReply) -> (fuser::FileHandle, FopenFlags) {
@@ -40,7 +38,8 @@ pub fn send_duplicate(reply: impl ErrorReply, (): ()) {
 }
 
 pub fn send_lookup(reply: ReplyEntry, lookup: LookupReply) {
-    reply.entry(TTL, &to_fuse_attributes(&lookup.contents.attributes), fuser::Generation(lookup.generation));
+    let attributes = to_fuse_attributes(&lookup.contents.attributes);
+    reply.entry_with_ttls(TTL, &lookup.entry_ttl, &attributes, fuser::Generation(lookup.generation));
 }
 
 /// `contents` is `None` if the request has been answered.

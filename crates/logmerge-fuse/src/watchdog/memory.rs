@@ -6,6 +6,7 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicU32, AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use logmerge_adapter::port::MAX_TTL_COUNT;
 use logmerge_format::ClientId;
 use logmerge_fs::{ClientRegistration, InodeNumber, RaftPosition};
 use memmap2::MmapRaw;
@@ -51,6 +52,10 @@ pub struct SharedState {
     /// The last phase that the mount process has seen.
     pub acknowledged_phase: AtomicU64,
     reply_errors: [AtomicU32; REPLY_ERROR_COUNT],
+    /// The inodes that may have a TTL or a cached ACL, or 0.
+    pub ttl_node_ids: [AtomicU64; MAX_TTL_COUNT],
+    /// The mount process is exiting, and no further reply may have a TTL.
+    pub are_ttls_ended: AtomicBool,
     /// No later slot has ever been used.
     pub used_slot_count: AtomicUsize,
     pub slots: [Slot; SLOT_COUNT],

@@ -4,7 +4,7 @@
 //! invalidate them. So it publishes the **expiry** of its lease, and the inodes that are open for reading, in shared
 //! memory. The expiry precedes the end of the granted lease by a **margin**. Within that margin the watchdog:
 //!
-//! 1. Cancels the replies that the mount process has prepared and that would make the kernel's copy outdated.
+//! 1. Cancels the replies that the mount process has prepared and that would make the kernel's copy outdated, and ends the [TTLs](ttls).
 //! 2. Drops the pages. If that needs replies, it resumes a stopped mount process, and kills one that it cannot resume.
 //! 3. Makes the sizes unbounded, so that every access needs a request.
 //!
@@ -18,6 +18,7 @@ mod pages;
 mod process;
 mod supervisor;
 mod timer;
+pub mod ttls;
 
 use std::fs::File;
 use std::io;

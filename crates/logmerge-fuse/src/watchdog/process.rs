@@ -18,6 +18,7 @@ use super::child::{DEVICE, PARENT_EXIT_SIGNAL, build_signal_set, detach_from_sig
 use super::memory::{SharedMemory, SharedState, Slot, read_clock};
 use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
 use super::timer::ExpiryTimer;
+use super::ttls::{end_ttls, invalidate_ttls};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
 use crate::linux::notifications::{is_connected, raise_size};
 use crate::linux::process::is_suspended;
@@ -107,6 +108,7 @@ async fn handle_expiries(state: &SharedState, mount_process: Option<&OwnedFd>) -
         }
         let expiry = state.get_expiry();
         state.start_invalidation();
+        invalidate_ttls(state);
         let is_renewed = tokio::select! {
             biased;
             () = wait_until(interval, || !state.has_expired()) => true,
@@ -261,6 +263,7 @@ async fn confirm_invalidation(state: &SharedState) -> bool {
 }
 
 async fn invalidate_after_exit(state: &SharedState) {
+    end_ttls(state);
     if state.list_used_slots().next().is_none() {
         return;
     }

@@ -45,6 +45,7 @@ impl KernelDirectories {
             if !result.is_ok_and(|entry| entry.attributes.inode == *directory) {
                 return false;
             }
+            self.expire_moved_name(*directory).await;
         }
         let state = self.clone();
         let exchange = tokio::spawn(async move {
@@ -59,19 +60,16 @@ impl KernelDirectories {
         matches!(tokio::time::timeout_at(deadline.into(), exchange).await, Ok(Ok(Ok(()))))
     }
 
-    /// Runs the RENAME of [`Self::try_exchange_dentries`]. `list_callers` returns the threads that may be in a path walk.
-    pub async fn prepare_dentry_exchange(
-        &self,
-        [source, target]: [Location; 2],
-        list_callers: impl FnOnce() -> Vec<u32>,
-    ) -> Result<()> {
+    /// Runs the RENAME of [`Self::try_exchange_dentries`].
+    pub async fn prepare_dentry_exchange(&self, [source, target]: [Location; 2]) -> Result<()> {
         for (blocked_parent, parent) in self.dentry_exchange.blocked_parents.iter().zip([source.0, target.0])
         {
             blocked_parent.store(parent.0, Ordering::SeqCst);
+            self.ttls.invalidate_attributes(parent);
         }
         // A thread of this process may be about to write the reply to a permission check.
         self.wait_for_threads(self.port.list_own_threads()).await;
-        self.wait_for_revalidations(list_callers()).await;
+        self.wait_for_revalidations().await;
         let timeout = self.file_system.environment().settings.lease / 8;
         let guard = tokio::time::timeout(timeout, self.lookup_barrier.block_replies()).await;
         let [first, second] =

@@ -25,6 +25,7 @@ use self::pruning::DirectoryPruner;
 use self::requested_moves::RequestedMoves;
 use self::stale::Retries;
 use crate::handles::HandleTable;
+use crate::lease::KernelTtls;
 use crate::port::Port;
 
 pub struct KernelDirectories {
@@ -48,10 +49,16 @@ pub struct KernelDirectories {
     _root_use: InodeUse,
     file_system: FileSystem,
     port: Arc<dyn Port>,
+    ttls: Arc<KernelTtls>,
 }
 
 impl KernelDirectories {
-    pub fn new(file_system: FileSystem, port: Arc<dyn Port>, locations: DirectoryLocations) -> Self {
+    pub fn new(
+        file_system: FileSystem,
+        port: Arc<dyn Port>,
+        ttls: Arc<KernelTtls>,
+        locations: DirectoryLocations,
+    ) -> Self {
         Self {
             lookup_barrier: LookupBarrier::default(),
             pruner: DirectoryPruner::new(file_system.clone(), locations.clone(), port.clone()),
@@ -68,6 +75,7 @@ impl KernelDirectories {
             locations,
             file_system,
             port,
+            ttls,
         }
     }
 }

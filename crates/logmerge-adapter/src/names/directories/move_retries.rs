@@ -1,6 +1,7 @@
 //! Makes the retry of a system call succeed after the call has lost a race with another node's rename of a directory.
 //!
-//! 1. A thread whose call may fail with `ESTALE` is marked. The retry starts with a GETATTR, under no kernel lock.
+//! 1. A thread whose call may fail with `ESTALE` is marked. No directory has an attribute TTL meanwhile, so the retry starts with a
+//!    GETATTR, under no kernel lock.
 //! 2. That GETATTR waits for a retry lock. Every dentry is then current, and no other node can move one.
 //! 3. The lock is released when the call has opened, renamed or removed something, or `/proc` shows that it has returned.
 //!
@@ -71,11 +72,9 @@ pub async fn wait_until(condition: impl Fn() -> bool) {
 impl KernelDirectories {
     /// Returns the thread's lock, if it has one.
     pub fn finish_move_retry(&self, thread_id: u32) -> Option<MoveLock> {
-        let Phase::Retrying(_, lock) = self.move_retries.phases.lock_shard(thread_id).remove(&thread_id)?
-        else {
-            return None;
-        };
-        lock
+        let phase = self.move_retries.phases.lock_shard(thread_id).remove(&thread_id)?;
+        self.ttls.resume_grants(thread_id);
+        if let Phase::Retrying(_, lock) = phase { lock } else { None }
     }
 
     /// Returns when a dentry move has run for `duration` while no local rename of a directory, which also blocks it, was unanswered.
@@ -100,6 +99,7 @@ impl KernelDirectories {
             match (phases.get_mut(&thread_id), unfinished) {
                 (Some(Phase::Retrying(id, _)), None) if *id == request_id => {
                     self.retries.finish_retry_of(thread_id, &create_restart_error());
+                    self.ttls.resume_grants(thread_id);
                     return drop(phases.remove(&thread_id));
                 }
                 (Some(Phase::Retrying(id, lock)), Some(())) if *id == request_id => {
@@ -117,6 +117,10 @@ impl KernelDirectories {
     }
 
     fn set_phase(&self, thread_id: u32, phase: Phase) {
+        let lease = self.file_system.environment().settings.lease;
+        // No later request may end the phase.
+        self.ttls
+            .suspend_grants(thread_id, if matches!(phase, Phase::Yielding) { lease / 100 } else { lease });
         insert_transient(&mut self.move_retries.phases.lock_shard(thread_id), thread_id, phase);
     }
 
@@ -153,6 +157,15 @@ impl KernelDirectories {
             && matches!(
                 self.move_retries.phases.lock_shard(thread_id).get(&thread_id),
                 None | Some(Phase::Yielding | Phase::UsingOldName(..))
+            )
+    }
+
+    /// Whether the caller's lookups may be those of a first attempt, which does not revalidate a dentry with a TTL.
+    pub fn may_use_cached_names(&self, thread_id: u32) -> bool {
+        !self.locations.is_move_thread(thread_id)
+            && !matches!(
+                self.move_retries.phases.lock_shard(thread_id).get(&thread_id),
+                Some(Phase::Failed(..) | Phase::Retrying(..))
             )
     }
 
@@ -261,6 +274,7 @@ impl KernelDirectories {
             phases.remove(&thread_id)
         };
         let (locations, lease) = (&self.locations, self.file_system.environment().settings.lease);
+        self.ttls.resume_grants(thread_id);
         match phase {
             Some(Phase::Failed(failure, _))
                 if inode == self.port.root() || locations.may_be_cached(inode) =>

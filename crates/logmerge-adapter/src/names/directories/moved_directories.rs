@@ -18,8 +18,6 @@ use tokio::sync::oneshot;
 
 use crate::port::{Dentry, GENERATION, Location};
 
-/// At this count, the half that was looked up least recently is evicted (I12).
-const MAX_DIRECTORY_COUNT: usize = 1 << 17;
 /// A table whose entries are needed only briefly is cleared at this size.
 const MAX_TRANSIENT_COUNT: usize = 1 << 12;
 /// How long a revalidation of a directory's old name may still arrive after its dentry has moved.
@@ -54,13 +52,16 @@ pub struct CachedDirectory {
 struct References {
     /// The kernel can drop some references and keep the dentry.
     lookup_count: u64,
-    last_lookup_number: u64,
     /// The kernel marks a removed directory as dead. If a fence discards the removal, it needs a new generation.
     removal_count: u64,
     /// A previous parent under which the kernel may still have the dentry.
     old_parent: Option<InodeNumber>,
     /// The last attempt to move the dentry to its current path has failed.
     has_failed_move: bool,
+    /// A reply has named another location than that of the dentry. The kernel does not report where that is afterward.
+    has_moved: bool,
+    /// A rename may have found its source without a LOOKUP, since the last dentry move.
+    has_had_ttl: bool,
     /// The running updates of its path.
     update_count: u32,
     /// When they began.
@@ -86,8 +87,6 @@ struct Dentries {
     /// The inverse of `locations`, without the dentries that the kernel has unhashed.
     directories: HashMap<Location, InodeNumber>,
     references: HashMap<InodeNumber, References>,
-    last_lookup_number: u64,
-    has_evicted: bool,
     /// The locations that directories have left, with the time of each move.
     former_directories: HashMap<Location, (InodeNumber, Instant)>,
     /// The locations at which a reply has not put a directory's dentry, with the time. Another thread's reply may have.
@@ -164,24 +163,6 @@ impl Dentries {
         }
     }
 
-    fn evict_directories(&mut self) {
-        self.has_evicted = true;
-        let mut directories: Vec<_> = self
-            .references
-            .iter()
-            .map(|(directory, references)| (references.last_lookup_number, *directory))
-            .collect();
-        for (_, directory) in directories.select_nth_unstable(MAX_DIRECTORY_COUNT / 2).0 {
-            if self.references[directory].removal_count == 0
-                && let Some(References { directory_use: Some(directory_use), .. }) =
-                    self.references.remove(directory)
-            {
-                directory_use.make_permanent();
-            }
-            self.remove_directory(*directory);
-        }
-    }
-
     /// `inode` and its ancestors, as far as they are known.
     fn list_ancestors(&self, inode: InodeNumber) -> Vec<InodeNumber> {
         let ancestors = std::iter::successors(Some(inode), |child| Some(self.locations.get(child)?.0));
@@ -193,7 +174,10 @@ impl Dentries {
     fn finish_splice(&mut self, thread_id: u32, is_successful: bool) {
         let Some(directory) = self.spliced_by_thread.remove(&thread_id) else { return };
         if is_successful {
-            self.references.entry(directory).and_modify(|references| references.old_parent = None);
+            self.references.entry(directory).and_modify(|references| {
+                (references.old_parent, references.has_had_ttl) =
+                    (None, references.has_had_ttl && !references.has_moved)
+            });
         } else if self.is_hashed(directory) {
             self.record_failed_splice(self.locations[&directory].clone());
         }
@@ -224,7 +208,7 @@ impl Dentries {
     }
 }
 
-/// Where the kernel believes each directory to be.
+/// Where the kernel believes each directory to be. An entry lasts until the kernel forgets it, which `pruning` brings about (I12).
 #[derive(Clone, Default)]
 pub struct DirectoryLocations(Arc<Mutex<Dentries>>);
 
@@ -240,14 +224,8 @@ impl DirectoryLocations {
         directory_use: Option<InodeUse>,
     ) -> bool {
         let mut dentries = self.0.lock();
-        if dentries.references.len() >= MAX_DIRECTORY_COUNT {
-            dentries.evict_directories();
-        }
-        dentries.last_lookup_number += 1;
-        let last_lookup_number = dentries.last_lookup_number;
         let references = dentries.references.entry(directory).or_default();
         references.lookup_count += 1;
-        references.last_lookup_number = last_lookup_number;
         references.directory_use = references.directory_use.take().or(directory_use);
         let (location, mut old_parent) = ((parent, name.to_owned()), references.old_parent);
         let was_referenced = references.lookup_count > 1;
@@ -255,6 +233,7 @@ impl DirectoryLocations {
             return false;
         }
         if dentries.directories.get(&location) != Some(&directory) {
+            let has_moved = was_referenced && dentries.locations.get(&directory) != Some(&location);
             if let Some(old_location) = dentries.remove_directory(directory) {
                 old_parent = old_parent.or(Some(old_location.0).filter(|old_parent| *old_parent != parent));
                 dentries.record_former_location(directory, old_location);
@@ -264,13 +243,52 @@ impl DirectoryLocations {
             }
             dentries.insert_directory(directory, location);
             dentries.references.entry(directory).and_modify(|references| {
-                (references.old_parent, references.has_failed_move) = (old_parent, false)
+                (references.old_parent, references.has_failed_move) = (old_parent, false);
+                references.has_moved |= has_moved;
             });
         }
         if let Some(dentry_move) = dentries.moves.get_mut(&thread_id) {
             dentry_move.old_parent = old_parent.or(dentry_move.old_parent);
         }
         old_parent.is_some()
+    }
+
+    /// Returns whether the dentry of `directory` is known to be at `name` or unhashed, so that it may get a TTL.
+    pub fn try_cache_name(&self, directory: InodeNumber, (parent, name): (InodeNumber, &OsStr)) -> bool {
+        let dentries = &mut *self.0.lock();
+        let is_at_name = dentries.directories.get(&(parent, name.to_owned())) == Some(&directory);
+        let references =
+            dentries.references.get_mut(&directory).filter(|references| is_at_name && !references.has_moved);
+        references.map(|references| references.has_had_ttl = true).is_some()
+    }
+
+    pub fn record_remote_move(&self, directory: InodeNumber) {
+        self.0.lock().references.entry(directory).and_modify(|references| references.has_moved = true);
+    }
+
+    /// Whether a reply with `directory` may move its dentry.
+    pub fn has_moved(&self, directory: InodeNumber) -> bool {
+        self.0.lock().references.get(&directory).is_some_and(|references| references.has_moved)
+    }
+
+    /// Whether a call may have found the dentry of `directory` under another name than `name`, without a LOOKUP.
+    pub fn may_be_cached_elsewhere(
+        &self,
+        directory: InodeNumber,
+        (parent, name): (InodeNumber, &OsStr),
+    ) -> bool {
+        let dentries = self.0.lock();
+        let is_at_name = || {
+            dentries
+                .locations
+                .get(&directory)
+                .is_some_and(|location| location.0 == parent && location.1 == name)
+        };
+        dentries.references.get(&directory).is_some_and(|references| {
+            references.has_had_ttl
+                && (references.has_moved || !is_at_name())
+                && !dentries.is_renaming(parent, name)
+        })
     }
 
     pub fn may_have_other_parent(&self, directory: InodeNumber, parent: InodeNumber) -> bool {
@@ -438,8 +456,11 @@ impl DirectoryLocations {
         self.0.lock().renames.iter().any(|rename| rename.strong_count() > 0)
     }
 
+    /// A lookup by an own thread must no longer find `directory`: its new generation would make the kernel fail every call on it.
     pub fn record_removal(&self, directory: InodeNumber) {
-        self.0.lock().references.entry(directory).and_modify(|references| references.removal_count += 1);
+        let mut dentries = self.0.lock();
+        dentries.unhash_directory(directory);
+        dentries.references.entry(directory).and_modify(|references| references.removal_count += 1);
     }
 
     pub fn get_generation(&self, attributes: &Attributes) -> u64 {
@@ -480,8 +501,9 @@ impl DirectoryLocations {
     ) -> Option<InodeNumber> {
         let mut dentries = self.0.lock();
         if dentries.moves.contains_key(&thread_id) {
-            // After a failure, the kernel restarts the walk.
-            let is_successful = dentries.spliced_by_thread.get(&thread_id) == Some(&parent);
+            // After a failure, the kernel restarts the walk. After a success, the next names may be cached.
+            let is_successful = (dentries.spliced_by_thread.get(&thread_id))
+                .is_some_and(|spliced| dentries.list_ancestors(parent).contains(spliced));
             dentries.finish_splice(thread_id, is_successful);
         }
         dentries.spliced_by_thread.remove(&thread_id);
@@ -563,10 +585,13 @@ impl DirectoryLocations {
         inodes
     }
 
+    pub fn count_directories(&self) -> usize {
+        self.0.lock().references.len()
+    }
+
     /// Whether `inode` may be a directory in the kernel's cache.
     pub fn may_be_cached(&self, inode: InodeNumber) -> bool {
-        let dentries = self.0.lock();
-        inode == InodeNumber::ROOT || dentries.has_evicted || dentries.references.contains_key(&inode)
+        inode == InodeNumber::ROOT || self.is_tracked(inode)
     }
 
     /// `directory` and its ancestors in the kernel's cache, as far as they are known.

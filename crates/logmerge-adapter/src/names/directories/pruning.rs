@@ -4,7 +4,7 @@
 //! it, and leaves an inode in use alone. A cached child counts as a use, so the children are pruned first.
 //!
 //! That fails on older kernels, and below a directory with a negative dentry. So before the client has too many uses to report
-//! them by inode, the mount drops all unused dentries. See `journal/directory-moves.md`.
+//! them by inode, or the kernel has too many directories, the mount drops all unused dentries. See `journal/directory-moves.md`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,7 +19,9 @@ use crate::port::Port;
 const ATTEMPT_COUNT: u32 = 7;
 /// Dropping all unused dentries also drops the pages of closed files, so it is not repeated within this many leases.
 const DENTRY_DROP_INTERVAL_LEASES: u32 = 30;
-/// How long a move waits for the FORGET that would save its announcement.
+/// With this many more directories than the last such drop has left, the next follows at once.
+const MAX_UNUSED_DIRECTORY_COUNT: usize = 1 << 17;
+/// How long a move or a change of owner waits for the FORGET that would save its update.
 const FORGET_TIMEOUT: Duration = Duration::from_millis(2);
 
 pub struct DirectoryPruner {
@@ -41,10 +43,28 @@ impl DirectoryPruner {
         // Meanwhile the pruned directories are withdrawn.
         sleep(lease / 5).await;
         if self.file_system.count_reported_uses() > MAX_REPORTED_USES / 2 {
-            if let Err(error) = self.port.drop_unused_dentries().await {
-                tracing::info!(%error, "dropping unused dentries failed");
-            }
+            self.drop_unused_dentries().await;
             sleep(lease * DENTRY_DROP_INTERVAL_LEASES).await;
+        }
+    }
+
+    /// Runs for as long as the mount.
+    pub async fn limit_cached_directories(&self) {
+        let (interval, mut kept_count) = (self.file_system.environment().settings.lease / 10, 0);
+        loop {
+            sleep(interval).await;
+            let count = self.locations.count_directories();
+            kept_count = count.min(kept_count);
+            if count >= kept_count + MAX_UNUSED_DIRECTORY_COUNT {
+                self.drop_unused_dentries().await;
+                kept_count = count;
+            }
+        }
+    }
+
+    async fn drop_unused_dentries(&self) {
+        if let Err(error) = self.port.drop_unused_dentries().await {
+            tracing::info!(%error, "dropping unused dentries failed");
         }
     }
 
@@ -66,7 +86,7 @@ impl DirectoryPruner {
         }
     }
 
-    pub async fn prune_before_move(&self, directory: InodeNumber) {
+    pub async fn prune_directory(&self, directory: InodeNumber) {
         if !self.port.supports_pruning() || !self.locations.is_tracked(directory) {
             return;
         }

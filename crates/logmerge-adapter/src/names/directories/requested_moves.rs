@@ -48,7 +48,23 @@ impl KernelDirectories {
             Some(earlier) => (earlier.location, earlier.request_count + 1),
             None => (location, 1),
         };
+        self.insert_move_request(moves, directory, location, request_count);
+    }
+
+    fn insert_move_request(
+        &self,
+        moves: &mut HashMap<InodeNumber, RequestedMove>,
+        directory: InodeNumber,
+        location: Location,
+        request_count: u32,
+    ) {
+        self.ttls.invalidate_attributes(location.0);
         insert_transient(moves, directory, RequestedMove { location, time: Instant::now(), request_count });
+    }
+
+    /// Whether each walk through `parent` must send a GETATTR.
+    pub fn has_moving_child(&self, parent: InodeNumber) -> bool {
+        self.requested_moves.0.lock().values().any(|request| request.location.0 == parent)
     }
 
     /// Call it when the dentry of `directory` has followed a move.
@@ -57,10 +73,7 @@ impl KernelDirectories {
         if let Some(RequestedMove { request_count: count @ 2.., .. }) = moves.remove(&directory)
             && let Some(location) = location
         {
-            moves.insert(
-                directory,
-                RequestedMove { location, time: Instant::now(), request_count: count - 1 },
-            );
+            self.insert_move_request(moves, directory, location, count - 1);
         }
     }
 

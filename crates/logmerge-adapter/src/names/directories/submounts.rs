@@ -99,9 +99,9 @@ impl KernelDirectories {
         self.port.wait_for_threads(thread_ids, Some(timeout)).await;
     }
 
-    /// Returns when this process has started the LOOKUP for each dentry that one of `thread_ids` has found so far.
-    pub async fn wait_for_revalidations(&self, thread_ids: Vec<u32>) {
-        self.wait_for_threads(thread_ids).await;
+    /// Returns when this process has started the LOOKUP for each dentry that any thread has found so far.
+    pub async fn wait_for_revalidations(&self) {
+        self.wait_for_threads(self.port.list_all_threads().await).await;
         let port = self.port.clone();
         let _ = tokio::spawn(async move { port.wait_for_queued_requests().await }).await;
     }
@@ -115,6 +115,7 @@ impl KernelDirectories {
     ) {
         let (_guard, directory) = (self.displacement_lock.lock().await, dentry.0);
         self.locations.start_update(directory);
+        self.expire_moved_name(directory).await;
         let is_displaced = match self.move_to_current_path(directory, deadline).await {
             Ok(()) => true,
             Err(other) => {
@@ -126,6 +127,12 @@ impl KernelDirectories {
             self.start_path_updates(HashSet::from_iter([directory]));
         }
         self.locations.finish_update(directory);
+    }
+
+    /// Call it before the dentry of `directory` may move other than by a local rename. A TTL would move with it.
+    pub async fn expire_moved_name(&self, directory: InodeNumber) {
+        self.locations.record_remote_move(directory);
+        self.ttls.expire_name(directory).await;
     }
 
     /// Whether `directory` has a name.

@@ -1,14 +1,15 @@
-//! A FUSE thread is stopped at its last instruction before it writes a reply that assigns a file's size.
+//! A FUSE thread is stopped at its last instruction before it writes a reply that assigns a file's size or starts a TTL.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal};
+use rustix::fs::{AtFlags, StatxFlags};
+use rustix::process::{Pid, Signal, kill_process};
 
-use super::lease_expiry::signal_servers;
+use super::lease_expiry::{find_watchdog, signal_servers};
 use super::sizes::read_with_sendfile;
 use super::{Mounts, open_read_write, run_as_root, run_in_each_kernel_mode, run_threads};
 use crate::fixture::Cluster;
@@ -64,6 +65,26 @@ fn stop_before_reply(process_id: Pid, reply_bytes: u32) {
         send_request(libc::PTRACE_INTERRUPT, 0);
         send_request(libc::PTRACE_CONT, 0);
         assert_eq!(libc::waitpid(thread_id, &mut status, libc::__WALL), thread_id);
+    }
+}
+
+/// Lets the thread of [`stop_before_reply`] run alone, although its process is stopped, while `condition` is true.
+fn resume_fuse_thread(process_id: Pid, condition: impl Fn() -> bool) {
+    let (thread_id, mut status, mut is_stopped) = (find_fuse_thread(process_id), 0, true);
+    // SAFETY: the only pointer is to a local variable.
+    unsafe {
+        while condition() {
+            if is_stopped {
+                let signal =
+                    Some(status >> 8).filter(|signal| (libc::SIGRTMIN()..=libc::SIGRTMAX()).contains(signal));
+                assert_eq!(
+                    libc::ptrace(libc::PTRACE_CONT, thread_id, 0usize, signal.unwrap_or(0) as usize),
+                    0
+                );
+            }
+            std::thread::sleep(Duration::from_millis(1));
+            is_stopped = libc::waitpid(thread_id, &mut status, libc::__WALL | libc::WNOHANG) == thread_id;
+        }
     }
 }
 
@@ -129,5 +150,46 @@ fn setattr_reply_that_is_delayed_within_the_lease_gives_no_false_end_of_file() {
             });
         });
         assert_eq!(read_with_sendfile(&reader, 0, 100).unwrap(), b"data");
+    });
+}
+
+/// No other thread of the mount, and no watchdog, can invalidate the reply.
+#[test]
+fn getattr_reply_that_is_delayed_past_a_fence_starts_no_ttl() {
+    run_with_one_fuse_thread("2s", |cluster, [first, second, _]| {
+        fs::create_dir(second.join("directory")).unwrap();
+        let directory = File::open(second.join("directory")).unwrap();
+        directory.sync_all().unwrap();
+        let (mount_id, watchdog_id) =
+            (cluster.get_process_id("mount-1"), find_watchdog(cluster, "mount-1").unwrap());
+        let (is_stopped, has_returned) = (AtomicBool::new(false), AtomicBool::new(false));
+        let request_attributes = |_| {
+            rustix::fs::statx(
+                &directory,
+                "",
+                AtFlags::EMPTY_PATH | AtFlags::STATX_FORCE_SYNC,
+                StatxFlags::MODE,
+            )
+            .unwrap()
+        };
+        std::thread::scope(|scope| {
+            let reader = scope.spawn(|| {
+                repeat_until_delayed(&is_stopped, request_attributes);
+                has_returned.store(true, Ordering::SeqCst);
+                directory.metadata().unwrap().mode() & 0o777
+            });
+            run_threads(1, |_| {
+                stop_before_reply(mount_id, SETATTR_REPLY_BYTES);
+                is_stopped.store(true, Ordering::SeqCst);
+                cluster.send_signal("mount-1", Signal::STOP);
+                kill_process(watchdog_id, Signal::STOP).unwrap();
+                fs::set_permissions(first.join("directory"), fs::Permissions::from_mode(0o701)).unwrap();
+                resume_fuse_thread(mount_id, || !has_returned.load(Ordering::SeqCst));
+                std::thread::sleep(Duration::from_millis(200));
+            });
+            kill_process(watchdog_id, Signal::CONT).unwrap();
+            cluster.send_signal("mount-1", Signal::CONT);
+            assert_eq!(reader.join().unwrap(), 0o701);
+        });
     });
 }

@@ -17,7 +17,8 @@ fn connection_is_aborted_although_a_device_stays_open() {
             cluster.send_signal("mount-0", Signal::STOP);
             kill_process(watchdog_id, Signal::KILL).unwrap();
             cluster.send_signal("mount-0", Signal::KILL);
-            let path = mount.clone();
+            // No TTL saves the request for an absent name.
+            let path = mount.join("absent");
             // A request that a dying thread reads fails with `EIO` before the abort, and a queued one with `ECONNABORTED` at the abort.
             let call = std::thread::spawn(move || {
                 std::iter::repeat_with(|| path.metadata().unwrap_err().raw_os_error())
@@ -25,6 +26,7 @@ fn connection_is_aborted_although_a_device_stays_open() {
             });
             wait_until(|| call.is_finished());
             assert_eq!(call.join().unwrap(), Some(Some(libc::ENOTCONN)));
+            wait_until(|| mount.metadata().is_err());
             assert_eq!(mount.metadata().unwrap_err().raw_os_error(), Some(libc::ENOTCONN));
         })
     });

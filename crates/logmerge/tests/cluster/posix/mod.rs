@@ -20,6 +20,7 @@ mod locks;
 mod mappings;
 mod mount_options;
 mod mount_points;
+mod name_cache;
 mod names;
 mod owners;
 mod padding;

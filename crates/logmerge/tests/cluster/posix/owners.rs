@@ -12,7 +12,7 @@ use rustix::process::{Signal, Uid};
 use super::{open_read_write, run_as_root, run_in_each_kernel_mode, run_threads, run_with_background};
 
 /// Calls `function` on a thread that has `uid`, the group 0 and no capabilities.
-fn run_as_user<T: Send>(uid: u32, function: impl Fn() -> T + Sync) -> T {
+pub fn run_as_user<T: Send>(uid: u32, function: impl Fn() -> T + Sync) -> T {
     let run_thread = |_| {
         rustix::thread::set_thread_uid(Uid::from_raw(uid)).unwrap();
         function()

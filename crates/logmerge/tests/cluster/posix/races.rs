@@ -15,7 +15,7 @@ const ROUND_COUNT: usize = 100;
 
 /// Requires that one call succeeds, and that the others fail with one of `expected_errors`. Returns its index.
 #[track_caller]
-fn find_only_winner(
+pub fn find_only_winner(
     thread_count: usize,
     expected_errors: &[Errno],
     call: impl Fn(usize) -> Result<()> + Sync,
