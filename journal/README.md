@@ -59,7 +59,8 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [unmount](unmount.md) | Mount as `fuseblk` on an empty loop device | `umount` and `syncfs` wait for the commit | Yes, without the hook |
 | [one-kind-of-mount](one-kind-of-mount.md) | Require root and a loop device, and refuse overlay upper layers | A bind mount no longer slows a node | Yes |
 | [adapter-port](adapter-port.md) | Put the kernel behind traits, and system calls in a crate of their own | The adapter runs without a mount; 900 more lines | Yes |
-| [name-cache-model](name-cache-model.md) | Model-check TTLs for directories before building them | Safe, after three corrections of the design | The model only |
+| [name-cache-model](name-cache-model.md) | Model-check TTLs for directories before building them | Safe, after three corrections of the design | Yes |
+| [name-cache](name-cache.md) | TTLs for directories that end with their locks | 12 requests per file instead of 55 | Yes |
 
 ## Trees and merging
 

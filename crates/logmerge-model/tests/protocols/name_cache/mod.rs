@@ -1,4 +1,4 @@
-//! Nonzero TTLs for directories in the kernel. The mount grants none; journal/name-cache-model.md has the design.
+//! Nonzero TTLs for directories in the kernel. journal/name-cache-model.md has the design.
 //!
 //! A parent directory has one child directory, under one of two names. Threads walk to either name, rename the child,
 //! or change the parent's time. Another node renames the child, changes the parent's mode or time, or reads them.

@@ -1,0 +1,37 @@
+# Strict TTLs for directories
+
+## Problem
+
+With a TTL of 0, a file of `private` took 53 to 57 FUSE requests, of which 6 did its work. The [model](name-cache-model.md) had shown rules under which no answer is old.
+[Kernel caches](../docs/internals/kernel-caches.md#names-and-attributes) describes the result.
+
+## Decisions
+
+| Subject | Chosen | Rejected |
+|---|---|---|
+| Ending a TTL | The client calls `ExternalCache` under its state lock, at each release and write. An invalidation never blocks, so no release waits | The listener's asynchronous invalidation: a phase more in each revocation, and voluntary releases skip it |
+| A change between a read and its grant | A ticket with one of 1,021 version counters | Registering before each read: an insertion for every LOOKUP of a file |
+| The end of an attribute record | Always an invalidation. That also drops the ACL, and needs no confirmation | Waiting for the confirmation and one TTL |
+| The dentry after a remote move | No TTL until the kernel forgets the directory. Only replies decide that, so a fence or a lost announcement needs no rule | The model's rule, a TTL again after the mount's own lookup. That lookup has timeouts, and a wrong guess would be an old answer |
+| A move to another parent, which the model lacks | The LOOKUP that could move a dentry first ends its TTL. A local rename adds the new name to the record | Expiring after each local rename: the next caller often holds the parent's lock, and would stall |
+| Retries, which start with a GETATTR | No directory has an attribute TTL while a thread is being restarted | Rewriting the retries without that request |
+| Two lookups that find one inode | `ESTALE`. In the retry every walk sends a GETATTR, so the old inference holds | Reading the system call from `/proc`: the first lookup may belong to the previous call |
+| All processes stopped before a reply is written | A timer signal clears the TTL in the unsent reply. It takes three system calls for each grant | A timer for each thread, which would signal idle ones |
+| The TTL | 500 ms | 100 ms: about 6 of 19.7 requests for each file were renewals, at 67 files/s of `churn` on a mount |
+| Expiry notifications | From Linux 6.9, where the watchdog can take over the request that blocks one | From 6.5: a killed mount could hang |
+| Replays | A cached name, inode or time counts as an answer until its record ends | Omitting directory times: `stat` can show them without a request |
+| Over 131,072 directories | Drop the unused dentries | Evicting from the mount's table, which made those uses permanent and the locations unknown |
+
+## Failures on the way
+
+- A removed directory became a bad inode. Its `rmdir` no longer sent a LOOKUP, so the refresh of its mode came afterward, and that lookup returned the next generation.
+- The check whether a directory's time is old always passed: a scan does not see the times that the log index holds. A test of a changing directory found it.
+- Each thread's last reply no longer shows what the kernel has checked, since another thread may have renewed the TTL. So those records have a version of the permissions.
+
+## What remains
+
+- `fgetxattr` of an ACL sends no request once the kernel has cached it (`__get_acl`). If a mount and its watchdog are frozen together, that answer can be old. Without cached ACLs, a user who does not own
+  a directory would send a GETXATTR for each.
+- The kernel never caches the ACL of the mount's root, so such a user's absolute path takes one more request.
+- A directory that other nodes are changing takes a GETATTR and a read of the caller's stack for each walk.
+- Files have no entry TTL. A file can have several dentries, and its LOOKUP is what detects two winners of a rename, pins a FIFO and tells a removal which inode the kernel found.
