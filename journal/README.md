@@ -51,6 +51,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [kernel-file-size](kernel-file-size.md) | Announce every new size to every reader | Exact sizes, but a reader slowed a writer up to 30x | No. Its facts about Linux hold |
 | [padding-readers](padding-readers.md) | Evict the last page instead of scanning the host for its readers | An append beside 10,000 threads takes 15 ms instead of 260 | Yes. Some cases still scan |
 | [kernel-file-cache](kernel-file-cache.md) | An unbounded size without the lock, and the page cache for readers | Writers wait for no idle reader | Yes |
+| [file-ttls](file-ttls.md) | An attribute TTL for a file that is read in a loop; a contents time for closed files | A cached read takes 1.2x the time of ext4, and a hard link keeps the pages | Yes |
 | [lease-expiry](lease-expiry.md) | The watchdog gets the last quarter of the lease | A stopped or cut-off mount serves no old page | Yes |
 | [kernel-link-count](kernel-link-count.md) | Discard the replies that overlap a removal | No false `ENOENT` from `link` | Yes |
 | [permission-refresh](permission-refresh.md) | Reach an inode through a temporary alias | Remote permission changes apply at once | Yes |

@@ -72,9 +72,15 @@ impl MountState {
     fn grant_ttl(&self, ticket: ReadTicket, thread_id: u32, reply: &mut AttributeReply) -> Option<TtlGrant> {
         let Attributes { inode, file_type, .. } = reply.attributes;
         let answer = reply.answer.take().filter(|_| {
-            file_type == FileType::Directory
-                && !self.directories.has_moving_child(inode)
-                && self.attributes.permissions.get_version(inode).is_some()
+            let is_stable = match file_type {
+                FileType::Directory => !self.directories.has_moving_child(inode),
+                _ => self
+                    .files
+                    .caches
+                    .find_open_file(inode)
+                    .is_some_and(|file| file.prepare_ttl(&reply.attributes)),
+            };
+            is_stable && self.attributes.permissions.get_version(inode).is_some()
         })?;
         self.ttls.grant_attributes(ticket, thread_id, answer)
     }
@@ -174,7 +180,7 @@ impl MountState {
     ) -> Result<()> {
         let (thread_id, mut is_sent) = (caller.caller().id, false);
         while !is_sent {
-            let phase = self.port.get_phase();
+            let (phase, ticket) = (self.port.get_phase(), self.ttls.start_read(inode));
             let read_attributes = async {
                 let guard = self.files.prepare_size_read(handle, thread_id).await?;
                 Ok((self.read_attributes(caller, inode, AttributeUse::SizeRead).await?, guard))
@@ -184,9 +190,13 @@ impl MountState {
                 // An open file that was deleted during a fence gives `EIO`, not `ESTALE`.
                 self.files.get_file(caller, handle)?.get_size().await?;
             }
-            let (reply, _guard) = result?;
-            is_sent =
-                self.port.try_send_reply(phase, request_id, CancellableReply::Attributes(&reply.attributes));
+            let (mut reply, _guard) = result?;
+            let grant = self.grant_ttl(ticket, thread_id, &mut reply);
+            let contents = match grant {
+                Some(_) => CancellableReply::CachedAttributes(&reply.attributes, self.ttls.duration()),
+                None => CancellableReply::Attributes(&reply.attributes),
+            };
+            is_sent = self.port.try_send_reply(phase, request_id, contents);
         }
         Ok(())
     }

@@ -50,7 +50,7 @@ impl MountState {
     ) -> Self {
         let ttls = Arc::new(KernelTtls::new(file_system.environment(), port.clone()));
         file_system.set_external_cache(ttls.clone());
-        let files = Arc::new(OpenFiles::new(file_system.clone(), port.clone()));
+        let files = Arc::new(OpenFiles::new(file_system.clone(), port.clone(), ttls.clone()));
         let attributes = KernelAttributes::new(file_system.clone(), files.clone(), port.clone());
         let directories =
             Arc::new(KernelDirectories::new(file_system.clone(), port.clone(), ttls.clone(), locations));

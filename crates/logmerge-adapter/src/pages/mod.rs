@@ -21,6 +21,7 @@ use self::process_ids::ProcessIds;
 pub use self::resize::Assignment;
 use self::writebacks::Writebacks;
 use crate::handles::HandleTable;
+use crate::lease::KernelTtls;
 use crate::pages::cache::{CacheHandle, FileCaches};
 use crate::port::{FileHandle, Port, ThreadStatus};
 
@@ -49,9 +50,9 @@ pub struct OpenFiles {
 }
 
 impl OpenFiles {
-    pub fn new(file_system: FileSystem, port: Arc<dyn Port>) -> Self {
+    pub fn new(file_system: FileSystem, port: Arc<dyn Port>, ttls: Arc<KernelTtls>) -> Self {
         Self {
-            caches: FileCaches::new(file_system, port.clone()),
+            caches: FileCaches::new(file_system, port.clone(), ttls),
             writebacks: Arc::new(Writebacks::new(port.clone())),
             handles: HandleTable::new(),
             last_opened_handles: Default::default(),

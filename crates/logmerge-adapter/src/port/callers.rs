@@ -150,6 +150,6 @@ pub trait Callers {
     /// The threads of this process and of its descendants. Blocks.
     fn list_own_threads(&self) -> Vec<u32>;
     async fn list_all_threads(&self) -> Vec<u32>;
-    /// The threads of the host that may use `inode`, and have made no progress during a scan that started after `start_time`.
-    async fn list_delayed_users(&self, inode: InodeNumber, start_time: Instant) -> Vec<u32>;
+    /// The threads of the host that may use `inode`, or any file, and have made no progress during a scan that started after `start_time`.
+    async fn list_delayed_users(&self, inode: Option<InodeNumber>, start_time: Instant) -> Vec<u32>;
 }

@@ -146,7 +146,7 @@ implement_trait! {
     @async fn wait_for_request_stack(&self, thread_id: u32) -> Option<Box<dyn KernelStack>> = self.read_request_stack(thread_id);
     @async fn wait_for_lookup_stack(&self, thread_id: u32) -> Option<Box<dyn KernelStack>> = self.read_request_stack(thread_id);
     @async fn wait_for_threads(&self, _: Vec<u32>, _: Option<Duration>) = ();
-    @async fn list_delayed_users(&self, _: InodeNumber, _: Instant) -> Vec<u32> = Vec::new();
+    @async fn list_delayed_users(&self, _: Option<InodeNumber>, _: Instant) -> Vec<u32> = Vec::new();
     fn read_credentials(&self, _: Caller) -> Credentials;
     fn has_own_user_ids(&self, _: u32) -> bool;
     fn is_kernel_thread(&self, _: u32) -> bool;

@@ -69,7 +69,7 @@ impl ThreadScans {
         }
     }
 
-    pub async fn list_delayed_users(&self, inode: InodeNumber, start_time: Instant) -> Vec<u32> {
+    pub async fn list_delayed_users(&self, inode: Option<InodeNumber>, start_time: Instant) -> Vec<u32> {
         // Leaves the FUSE thread, whose scheduling policy a new thread would inherit.
         yield_now().await;
         let mut scan = self.last_scan.clone().lock_owned().await;
@@ -82,9 +82,13 @@ impl ThreadScans {
             };
             scan = spawn_blocking(replace_scan).await.expect("scan_threads does not panic");
         }
-        let inode_number = truncate_inode_number(inode);
+        let inode_number = inode.map(truncate_inode_number);
         let may_use_file = |thread: &&DelayedThread| {
-            thread.inode_numbers.as_ref().is_none_or(|numbers| numbers.contains(&inode_number))
+            thread
+                .inode_numbers
+                .as_ref()
+                .zip(inode_number)
+                .is_none_or(|(numbers, number)| numbers.contains(&number))
         };
         Vec::from_iter(scan.delayed_threads.iter().filter(may_use_file).map(|thread| thread.thread_id))
     }

@@ -215,7 +215,7 @@ impl Callers for LinuxPort {
         spawn_blocking(process::list_all_threads).await.unwrap_or_default()
     }
 
-    async fn list_delayed_users(&self, inode: InodeNumber, start_time: Instant) -> Vec<u32> {
+    async fn list_delayed_users(&self, inode: Option<InodeNumber>, start_time: Instant) -> Vec<u32> {
         self.thread_scans.list_delayed_users(inode, start_time).await
     }
 }

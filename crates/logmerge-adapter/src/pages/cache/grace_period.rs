@@ -42,17 +42,10 @@ impl FileCallers {
 
     /// Has no deadline: a thread that has requested the size reads the kernel's, however late it runs.
     pub async fn wait_for_threads(&self, kernel: &KernelAccess) {
-        let report_progress = async {
-            loop {
-                sleep(kernel.get_caller_timeout()).await;
-                kernel.file_system.report_invalidation_progress();
-            }
-        };
         tokio::select! {
             biased;
-            () = kernel.port.wait_for_threads(self.list_threads(), None) => {}
+            () = kernel.report_progress_during(kernel.port.wait_for_threads(self.list_threads(), None)) => {}
             () = self.boost_threads(kernel) => {}
-            () = report_progress => {}
         }
     }
 

@@ -62,11 +62,20 @@ impl CacheHandle {
                 .ok_or(Error::from_errno(libc::ENFILE))?;
             *shared_watch = Some(Arc::downgrade(watch.insert(current)));
         }
+        file.update_state(|state| {
+            if state.handles().total == 0 {
+                state.first_open_fence_count = file.kernel().file_system.fence_count();
+            }
+        });
         let try_add =
             |state: &mut FileState| (!state.needs_lock_to_add(kind)).then(|| state.add_handle(kind));
         if try_add(&mut file.lock_state()).is_none() {
             let _request = Box::pin(file.admit_request(&Access::Lock(LockMode::Exclusive))).await?;
             file.lock_state().add_handle(kind);
+        }
+        // A `stat` must write back the stores through its mappings.
+        if kind.is_mappable() {
+            file.end_ttl();
         }
         Ok(Self { file, kind, opener_id, watch })
     }

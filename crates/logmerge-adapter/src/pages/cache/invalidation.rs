@@ -97,7 +97,8 @@ impl CachedFile {
             async { self.kernel().port.wait_for_threads(self.list_padding_readers().await, None).await };
         let _ = tokio::join!(
             timeout(self.kernel().get_caller_timeout(), wait_for_readers),
-            self.callers.wait_for_threads(self.kernel())
+            self.callers.wait_for_threads(self.kernel()),
+            self.wait_for_ttl_users()
         );
         self.forget_dropped_padding();
     }
@@ -135,10 +136,10 @@ impl CachedFile {
         self.wait_until(|state| state.try_start_release(retained)).await;
         let invalidation = self.stop_requests_and_drop_pages(retained).await;
         if needs_raise(&self.lock_state()) {
-            if self.has_padded_page() {
+            if self.end_ttl() || self.has_padded_page() {
                 // Meanwhile the other files drop their pages, and can then share a scan.
                 drop(_permits);
-                self.list_padding_readers().await;
+                tokio::join!(self.wait_for_ttl_users(), self.list_padding_readers());
                 _permits = acquire_permits().await;
             }
             invalidation.make_size_unbounded().await;

@@ -9,6 +9,7 @@ use logmerge_runtime::Counter;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
+use crate::lease::KernelTtls;
 use crate::port::{POLL_INTERVAL, PageCommand, Port};
 
 /// Each needs several threads (I12).
@@ -22,6 +23,7 @@ const EVICTIONS_PER_CALLER_TIMEOUT: u32 = 4;
 pub struct KernelAccess {
     pub file_system: FileSystem,
     pub port: Arc<dyn Port>,
+    pub ttls: Arc<KernelTtls>,
     pub lease: Duration,
     pub is_closing: AtomicBool,
     pub release_permits: Semaphore,
@@ -31,10 +33,11 @@ pub struct KernelAccess {
 }
 
 impl KernelAccess {
-    pub fn new(file_system: FileSystem, port: Arc<dyn Port>) -> Self {
+    pub fn new(file_system: FileSystem, port: Arc<dyn Port>, ttls: Arc<KernelTtls>) -> Self {
         let metrics = &file_system.environment().metrics;
         Self {
             port,
+            ttls,
             lease: file_system.environment().settings.lease,
             is_closing: AtomicBool::new(false),
             release_permits: Semaphore::new(MAX_CONCURRENT_RELEASES),
@@ -52,6 +55,17 @@ impl KernelAccess {
     /// The time within which a thread that has got a reply runs (`docs/using/guarantees.md`).
     pub fn get_caller_timeout(&self) -> Duration {
         self.lease / 8
+    }
+
+    /// Keeps a `wait` that depends on no other node from causing a fence.
+    pub async fn report_progress_during<T>(&self, wait: impl Future<Output = T>) -> T {
+        let mut wait = std::pin::pin!(wait);
+        loop {
+            match timeout(self.get_caller_timeout(), &mut wait).await {
+                Ok(output) => return output,
+                Err(_) => self.file_system.report_invalidation_progress(),
+            }
+        }
     }
 
     /// Rises whenever the watchdog, or another node after a fence, may have changed a size.

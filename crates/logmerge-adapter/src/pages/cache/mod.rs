@@ -15,6 +15,7 @@
 
 mod abort;
 mod admission;
+mod attribute_ttls;
 mod change;
 mod extensions;
 mod grace_period;
@@ -56,6 +57,7 @@ pub use self::size::is_unbounded_offset;
 pub use self::state::HandleKind;
 pub use self::table::CachedFile;
 use self::table::FileTable;
+use crate::lease::KernelTtls;
 use crate::port::Port;
 
 /// Keeps one long list of files from taking all of the mount's permits.
@@ -90,8 +92,8 @@ async fn visit_files<F: Future<Output = ()>>(files: Vec<CachedFile>, visit: impl
 }
 
 impl FileCaches {
-    pub fn new(file_system: FileSystem, port: Arc<dyn Port>) -> Self {
-        let kernel = Arc::new(KernelAccess::new(file_system, port));
+    pub fn new(file_system: FileSystem, port: Arc<dyn Port>, ttls: Arc<KernelTtls>) -> Self {
+        let kernel = Arc::new(KernelAccess::new(file_system, port, ttls));
         Self {
             pending_reads: PendingReads::default(),
             table: FileTable::new(&kernel),

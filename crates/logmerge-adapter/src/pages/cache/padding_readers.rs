@@ -48,7 +48,7 @@ impl CachedFile {
                 Some(page) => *page.drop_time.get_or_insert(now),
             }
         };
-        let list_readers = self.kernel().port.list_delayed_users(self.inode, drop_time);
+        let list_readers = self.kernel().port.list_delayed_users(Some(self.inode), drop_time);
         let deadline = drop_time + self.kernel().get_caller_timeout();
         timeout_at(deadline.into(), list_readers).await.unwrap_or_default()
     }

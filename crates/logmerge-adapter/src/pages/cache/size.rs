@@ -72,6 +72,8 @@ pub struct SizeState {
     earlier_sizes: SmallVec<[u64; 2]>,
     /// When the size last had to become unbounded.
     contention_time: Option<Instant>,
+    /// Whether a thread may have found the attributes valid without a request, since the last grace period.
+    pub has_had_ttl: bool,
 }
 
 impl Default for SizeState {
@@ -83,7 +85,15 @@ impl Default for SizeState {
 impl SizeState {
     pub fn new(value: KernelSize) -> Self {
         let (version, unapplied_reply, previous_bytes, earlier_sizes, contention_time) = Default::default();
-        Self { value, version, unapplied_reply, previous_bytes, earlier_sizes, contention_time }
+        Self {
+            value,
+            version,
+            unapplied_reply,
+            previous_bytes,
+            earlier_sizes,
+            contention_time,
+            has_had_ttl: false,
+        }
     }
 
     pub fn value(&self) -> KernelSize {

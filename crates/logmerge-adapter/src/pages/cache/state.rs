@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use logmerge_fs::{Attributes, ContentsVersion, LockMode, Timestamp};
 use rangemap::RangeSet;
 
+use super::attribute_ttls::RequestBurst;
 use super::extensions::SizeRaise;
 use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState};
@@ -112,7 +113,10 @@ pub struct FileState {
     pub size_raise: SizeRaise,
     pub pages: PageState,
     pub time_slice: TimeSlice,
+    pub request_burst: RequestBurst,
     handles: HandleCounts,
+    /// The client's fence count when the file was last opened while it had no handle.
+    pub first_open_fence_count: u64,
     lock: Option<HeldLock>,
     /// The mode that the running release keeps.
     release: Option<Option<LockMode>>,
@@ -607,6 +611,15 @@ impl FileState {
             self.cached_mtime = Some(attributes.mtime);
         }
         is_cacheable
+    }
+
+    /// Whether the kernel has `size_bytes` under the lock, and only a new request can change the file or end that lock.
+    pub fn is_read_only_with_size(&self, size_bytes: u64) -> bool {
+        self.has_lock(LockMode::Shared)
+            && (self.handles.writable, self.change_count) == (0, 0)
+            && (self.size.get_known_bytes(), self.size.previous_bytes()) == (Some(size_bytes), None)
+            && self.release.is_none()
+            && self.restoration.is_none()
     }
 
     /// While a truncation or `fallocate` runs, Linux 7.3 shows the kernel's size in `stat` instead of the reply's `size_bytes`.

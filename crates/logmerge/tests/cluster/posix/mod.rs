@@ -10,6 +10,7 @@ mod deletion;
 mod directory_moves;
 mod directory_users;
 mod fences;
+mod file_ttls;
 mod hard_links;
 mod kernel_cache;
 mod killed_mounts;

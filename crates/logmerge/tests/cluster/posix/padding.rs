@@ -20,14 +20,14 @@ use crate::isolation::run_in_own_process;
 
 /// A process that has inherited a descriptor, never sleeps and sends no request. A mount cannot distinguish it from a
 /// reader that was preempted between finding the last page and reading the size.
-struct RunnableProcess {
+pub struct RunnableProcess {
     child: Child,
     process_id: Pid,
 }
 
 impl RunnableProcess {
     /// `script` passes its last argument, a command that prints its process id and spins, to a shell.
-    fn spawn_with_input(file: File, script: &str) -> Self {
+    pub fn spawn_with_input(file: File, script: &str) -> Self {
         let mut command = Command::new("sh");
         command
             .args(["-c", script, "echo $$; while :; do :; done"])
@@ -38,7 +38,7 @@ impl RunnableProcess {
         Self { child, process_id: Pid::from_raw(line.parse().unwrap()).unwrap() }
     }
 
-    fn assert_runs_during(&self, round: usize, call: impl FnOnce() -> std::io::Result<()>) {
+    pub fn assert_runs_during(&self, round: usize, call: impl FnOnce() -> std::io::Result<()>) {
         let before = self.read_progress();
         call().unwrap();
         let after = self.read_progress();
