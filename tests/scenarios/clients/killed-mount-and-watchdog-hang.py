@@ -14,7 +14,7 @@ from pathlib import Path
 
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, run_command, send_signal, start_process, wait_until
+from fixture.processes import list_children, require, run_command, send_signal, start_process, wait_until
 
 OBSERVATION_SECONDS = 40
 PR_SET_DUMPABLE = 4
@@ -36,14 +36,6 @@ def stat_path(path: Path) -> None:
         path.stat()
     finally:
         flags[IS_STAT_FINISHED] = 1
-
-
-def list_children(process_id: int) -> list[int]:
-    return [
-        int(word)
-        for path in Path(f"/proc/{process_id}/task").glob("*/children")
-        for word in path.read_text().split()
-    ]
 
 
 def list_abort_processes() -> list[int]:

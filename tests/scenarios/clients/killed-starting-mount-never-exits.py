@@ -23,7 +23,7 @@ def has_watchdog(process_id):
     with contextlib.suppress(OSError):
         for path in Path(f"/proc/{process_id}/task").glob("*/children"):
             for child_id in path.read_text().split():
-                if Path(f"/proc/{child_id}/cmdline").read_bytes() == b"logmerge\0mount-watchdog\0":
+                if Path(f"/proc/{child_id}/cmdline").read_bytes().startswith(b"logmerge\0mount-watchdog\0"):
                     return True
     return False
 

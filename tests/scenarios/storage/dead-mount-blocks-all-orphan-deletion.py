@@ -6,7 +6,6 @@ seen, and that mount-2 closes last. With --control mount-0 has no temporary file
 """
 
 import os
-import signal
 import time
 
 from fixture.isolation import run_scenario
@@ -29,7 +28,7 @@ def run_test(binary, directory, is_control):
         os.unlink(dead / "first/temporary")
         os.write(descriptor, b"x")
         os.fsync(descriptor)
-    cluster.signal_node("mount-0", signal.SIGKILL)
+    cluster.crash_mount("mount-0")
     time.sleep(LEASE_SECONDS)
     for index in range(FILE_COUNT):
         with open(writer / f"second/{index}", "wb", buffering=0) as output:

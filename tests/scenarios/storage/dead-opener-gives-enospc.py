@@ -49,7 +49,7 @@ def run_test(binary, directory, is_control):
     os.unlink(writer / "old")
     os.fsync(os.open(writer, os.O_RDONLY))
     time.sleep(LEASE_SECONDS)
-    cluster.signal_node("mount-0", signal.SIGKILL)
+    cluster.crash_mount("mount-0")
     if FAULT == "simultaneous" and not is_control:
         for index in range(PAUSED_COUNT):
             cluster.signal_node(f"mount-{2 + index}", signal.SIGSTOP)

@@ -11,8 +11,9 @@ use io_uring::{IoUring, opcode, squeue, types};
 use rand::prelude::*;
 use rustix::fs::FallocateFlags;
 use rustix::io::ReadWriteFlags;
-use rustix::process::{DumpableBehavior, Signal, set_dumpable_behavior};
+use rustix::process::{DumpableBehavior, set_dumpable_behavior};
 
+use super::killed_mounts::crash_mount;
 use super::sizes::read_with_sendfile;
 use super::{Mounts, open_read_write, run_in_each_kernel_mode, run_threads, run_with_background};
 
@@ -245,7 +246,7 @@ fn sendfile_succeeds_while_a_truncation_waits_for_a_dead_reader() {
         let [local, remote] =
             [0, 1].map(|index| File::options().write(true).open(mounts[index].join("file")).unwrap());
         remote.set_len(200).unwrap();
-        cluster.send_signal("mount-2", Signal::KILL);
+        crash_mount(cluster, "mount-2");
         std::thread::scope(|scope| {
             for (file, size_bytes) in [(&remote, 20_000), (&local, 500)] {
                 scope.spawn(move || file.set_len(size_bytes).unwrap());

@@ -9,6 +9,7 @@ use std::time::Duration;
 use logmerge_fs::CHUNK_BYTES;
 use rustix::process::Signal;
 
+use super::killed_mounts::crash_mount;
 use super::{
     assert_no_mount_was_fenced, kill_leader, open_read_write, run_in_each_kernel_mode, run_with_background,
 };
@@ -72,7 +73,7 @@ fn unlinked_open_file_survives_a_failover_and_is_freed_when_its_node_dies() {
         reader.read_exact_at(&mut contents, 0).unwrap();
         assert!(contents == expected && reader.metadata().unwrap().nlink() == 0);
 
-        cluster.send_signal("mount-0", Signal::KILL);
+        crash_mount(cluster, "mount-0");
         wait_until_space_is_free(cluster);
     });
 }

@@ -2,6 +2,7 @@ use rustix::fs::{FlockOperation, fcntl_lock, flock};
 use rustix::io::Errno;
 use rustix::process::Signal;
 
+use super::killed_mounts::crash_mount;
 use super::{open_read_write, run_in_each_kernel_mode};
 
 #[test]
@@ -29,7 +30,7 @@ fn locks_of_a_dead_mount_are_released() {
             fcntl_lock(file, FlockOperation::LockExclusive).and(flock(file, FlockOperation::LockExclusive))
         };
         lock_both(&holder).unwrap();
-        cluster.send_signal("mount-0", Signal::KILL);
+        crash_mount(cluster, "mount-0");
         lock_both(&waiter).unwrap();
     });
 }
