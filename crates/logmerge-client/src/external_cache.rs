@@ -22,7 +22,7 @@ impl CachedAnswer {
     }
 
     pub(crate) fn into_step(self) -> Step {
-        Step::EndCaching { key: self.key, fingerprint: self.fingerprint }
+        Step::EndCaching { key: self.key, has_start_step: false, fingerprint: self.fingerprint }
     }
 }
 

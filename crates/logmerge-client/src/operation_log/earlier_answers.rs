@@ -117,7 +117,7 @@ impl EarlierAnswers {
             _ if self.items.len() + self.scan_count >= MAX_ANSWER_COUNT => {
                 self.mark_changed(self.round_number)
             }
-            Step::Read { key, fingerprint, .. } | Step::EndCaching { key, fingerprint } => {
+            Step::Read { key, fingerprint, .. } | Step::EndCaching { key, fingerprint, .. } => {
                 self.add_item((key, Scope::Item), fingerprint)
             }
             Step::ReadPermissions { inode, fingerprint } => {

@@ -100,6 +100,8 @@ pub(crate) enum Step {
     /// The listener has answered from its copy of the item, at unknown times up to here.
     EndCaching {
         key: Key,
+        /// Whether the copy has begun with a `StartCaching`. A TTL has not, and can overlap the caching of that file's pages.
+        has_start_step: bool,
         fingerprint: Fingerprint,
     },
     /// Stands for answers that the log had no space for.

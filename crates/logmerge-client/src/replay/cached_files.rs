@@ -30,11 +30,13 @@ impl CachedFiles {
     /// For a replay of `records` from `start_index` on.
     pub fn new(records: &[Record], start_index: usize) -> Self {
         let mut items = BTreeMap::<Key, CachedItem>::new();
+        let mut unknown_start_keys = BTreeSet::new();
         // The earliest step on an item has the value that the replay must find.
         for (index, record) in records.iter().enumerate().skip(start_index).rev() {
             for step in record.steps.iter().rev() {
                 let (key, fingerprint) = match step {
-                    Step::EndCaching { key, fingerprint } => {
+                    Step::EndCaching { key, has_start_step, fingerprint } => {
+                        unknown_start_keys.extend((!has_start_step).then_some(key));
                         items
                             .entry(key.clone())
                             .or_insert(CachedItem { start_index: 0, end_index: index, fingerprint: None })
@@ -42,7 +44,10 @@ impl CachedFiles {
                         (key, Some(*fingerprint))
                     }
                     Step::StartCaching(inode) => {
-                        items.entry(Key::for_inode(*inode)).and_modify(|item| item.start_index = index);
+                        let key = Key::for_inode(*inode);
+                        if !unknown_start_keys.contains(&key) {
+                            items.entry(key).and_modify(|item| item.start_index = index);
+                        }
                         continue;
                     }
                     Step::Read { key, fingerprint, .. } => (key, Some(*fingerprint)),
@@ -102,7 +107,34 @@ impl CachedFiles {
     pub fn take_checks(&mut self, index: usize) -> Vec<Step> {
         let keys = std::mem::take(&mut self.unverified_keys).into_iter();
         keys.filter(|key| self.is_cached(key, index))
-            .filter_map(|key| Some(Step::EndCaching { fingerprint: self.items[&key].fingerprint?, key }))
+            .filter_map(|key| {
+                Some(Step::EndCaching {
+                    fingerprint: self.items[&key].fingerprint?,
+                    key,
+                    has_start_step: false,
+                })
+            })
             .collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use logmerge_format::InodeNumber;
+
+    use super::*;
+    use crate::operation_log::Role;
+
+    #[test]
+    fn ttl_that_overlaps_the_caching_of_pages_counts_from_the_first_record() {
+        let (inode, fingerprint) = (InodeNumber::ROOT, Fingerprint::ABSENT);
+        for has_ttl in [false, true] {
+            let build_end =
+                |has_start_step| Step::EndCaching { key: Key::for_inode(inode), has_start_step, fingerprint };
+            let steps =
+                [Step::UseDeleteCredit, Step::StartCaching(inode), build_end(true), build_end(!has_ttl)];
+            let records = steps.map(|step| Record { uid: None, role: Role::Call, steps: vec![step] });
+            assert_eq!(CachedFiles::new(&records, 0).is_cached(&Key::for_inode(inode), 0), has_ttl);
+        }
     }
 }

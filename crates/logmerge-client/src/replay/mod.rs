@@ -126,6 +126,7 @@ impl Replay {
             mapped_inodes.extend(state.process.earlier_answers.iter_mapped_inodes());
             earlier_steps = state.process.earlier_answers.take_steps();
             let file_steps = cached_files.iter().map(|&(inode, copy)| Step::EndCaching {
+                has_start_step: true,
                 key: Key::for_inode(inode),
                 fingerprint: copy.fingerprint,
             });

@@ -99,7 +99,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
                     return Err(build_conflict(&key, value.as_ref(), fingerprint));
                 }
             }
-            Step::EndCaching { ref key, fingerprint } => {
+            Step::EndCaching { ref key, fingerprint, .. } => {
                 self.check_item(key, LockMode::Shared, fingerprint)?
             }
             Step::Scan(ref scan) => {

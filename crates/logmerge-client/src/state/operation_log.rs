@@ -38,7 +38,11 @@ impl State {
 
     /// Call it when the listener has stopped answering from its copy of `inode`.
     pub fn log_end_of_caching(&self, inode: InodeNumber, fingerprint: Fingerprint) {
-        self.log_cached_answer(Step::EndCaching { key: Key::for_inode(inode), fingerprint });
+        self.log_cached_answer(Step::EndCaching {
+            key: Key::for_inode(inode),
+            has_start_step: true,
+            fingerprint,
+        });
     }
 
     fn log_cached_answer(&self, step: Step) {
