@@ -5,5 +5,6 @@ addresses and could not connect to the new leader, and every `fsync` hung.
 
 **Cause.** The leader compared the cluster map with the configuration of its own start. **Fix.** It uses the file that it reads once in a lease. **Test.** The script. **Cost.** None.
 
-**Open** if the servers' file lacks the addresses: `operator/unlisted-stores-block-commits-after-failover`, an expected failure. That leader cannot tell itself from a restored copy.
-The protection is kept, since it needs no network fault to matter, and the original's stores otherwise advise emptying their disks.
+If the servers' file lacks the addresses (`operator/unlisted-stores-block-commits-after-failover`), the leader first asks each such store for its record, which changes nothing.
+A failover keeps the generation and a restored copy forms its own, so a record with the leader's generation nonce confirms the address.
+After a restart of all servers the generation is new, and those stores must connect to the leader or be listed.

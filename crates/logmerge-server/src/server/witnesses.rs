@@ -229,7 +229,7 @@ impl Witnesses {
         {
             // A store that can connect has asked for the generation by then.
             sleep(lease / 5).await;
-            if self.leadership.is_store_address_unconfirmed(store_id, address)? {
+            if !self.is_own_store(store_id, address, &client).await? {
                 continue;
             }
             let result = client.call(&WitnessRequest::GetReport, lease).await;
@@ -248,13 +248,31 @@ impl Witnesses {
         Ok(())
     }
 
+    /// The map of a restored copy names the stores of the original cluster, which must get no record from it. But a copy forms its
+    /// own generation, so a store whose record is of this one is this cluster's.
+    async fn is_own_store(
+        &self,
+        store_id: StoreId,
+        address: &str,
+        client: &RpcClient<WitnessRequest, WitnessReport>,
+    ) -> Result<bool, NotLeader> {
+        if !self.leadership.is_store_address_unconfirmed(store_id, address)? {
+            return Ok(true);
+        }
+        let report =
+            client.call(&WitnessRequest::GetReport, self.transport.environment().settings.lease / 20).await;
+        let record =
+            report.ok().filter(|report| report.store_id == store_id).and_then(|report| report.record);
+        Ok(record.is_some_and(|record| record.generation_nonce == self.leadership.generation_nonce()))
+    }
+
     async fn maintain_record(&self, store_id: StoreId, address: &str) -> Result<(), NotLeader> {
         let lease = self.transport.environment().settings.lease;
         let client = RpcClient::<_, WitnessReport>::new(self.transport.clone(), address, Service::Witness);
         let (mut request, mut required_position) =
             (WitnessRequest::GetReport, self.required_position.subscribe());
-        while self.leadership.is_store_address_unconfirmed(store_id, address)? {
-            sleep(lease / 100).await;
+        while !self.is_own_store(store_id, address, &client).await? {
+            sleep(lease / 20).await;
         }
         loop {
             let Some(report) =
