@@ -91,11 +91,25 @@ pub struct NotLeader;
 
 /// A refused data directory or recovery, or an error that stopped the replica.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("{0}")]
-pub struct ReplicaError(String);
+#[error("{message}")]
+pub struct ReplicaError {
+    message: String,
+    is_refusal: bool,
+}
 
 impl ReplicaError {
     fn new(operation: &str, cause: impl std::fmt::Display) -> Self {
-        Self(format!("{operation} failed: {cause}"))
+        Self { message: format!("{operation} failed: {cause}"), is_refusal: false }
+    }
+
+    /// For an error in checking or loading the data directory.
+    fn from_load_error(operation: &str, error: std::io::Error) -> Self {
+        use std::io::ErrorKind::{InvalidData, Other};
+        Self { is_refusal: matches!(error.kind(), InvalidData | Other), ..Self::new(operation, error) }
+    }
+
+    /// Whether the data directory is not valid for this server, so that a restart would fail too.
+    pub fn is_refusal(&self) -> bool {
+        self.is_refusal
     }
 }

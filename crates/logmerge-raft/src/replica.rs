@@ -19,6 +19,8 @@ use crate::recovery::RecoveryState;
 use crate::storage::{DataDirectory, Identity, Storage, check_disk, format_disk};
 use crate::{Leadership, ReplicaError, StateMachine, StateReader, peer_service};
 
+const RUN_OPERATION: &str = "run server replica";
+
 pub(crate) struct ReplicaMetrics {
     pub leader_terms: Counter,
     pub written_snapshots: Counter,
@@ -106,13 +108,15 @@ impl<S: StateMachine> Shared<S> {
         }
     }
 
-    async fn run_incarnations(self: &Arc<Self>, mut directory: DataDirectory) -> io::Result<()> {
+    async fn run_incarnations(self: &Arc<Self>, mut directory: DataDirectory) -> Result<(), ReplicaError> {
         let identity = self.identity;
         let log_size_bytes = self.peers.transport.environment().settings.raft_log_size.as_u64();
         let max_version = self.peers.transport.environment().cluster_version.max_version();
         loop {
             let load = move |directory| Storage::load(directory, identity, log_size_bytes, max_version);
-            Incarnation::run(self, directory.run_blocking(load).await?).await?;
+            let storage = directory.run_blocking(load).await;
+            let storage = storage.map_err(|error| ReplicaError::from_load_error(RUN_OPERATION, error))?;
+            Incarnation::run(self, storage).await.map_err(|error| ReplicaError::new(RUN_OPERATION, error))?;
             self.stop_incarnation().await;
             directory = directory.run_blocking(|directory| directory.transfer_ownership()).await;
         }
@@ -124,12 +128,12 @@ impl<S: StateMachine> Shared<S> {
         let result = tokio::select! {
             biased;
             () = self.stop_requested.cancelled() => Ok(()),
-            result = run => result.unwrap_or_else(|_| Err(io::Error::other("a task panicked"))),
+            result = run => result.unwrap_or_else(|_| Err(ReplicaError::new(RUN_OPERATION, "a task panicked"))),
         };
         self.stop_incarnation().await;
         if let Err(error) = result {
             tracing::error!(%error, "the replica has stopped");
-            let _ = self.failure.set(ReplicaError::new("run server replica", error));
+            let _ = self.failure.set(error);
         }
     }
 }
@@ -206,8 +210,10 @@ impl<S: StateMachine> Replica<S> {
             let identity = create_identity(cluster_id, server_index, server_count)?;
             check_disk(&*directory.disk, identity).map(|()| identity)
         };
-        let identity =
-            directory.run_blocking(check).await.map_err(|error| ReplicaError::new("start server", error))?;
+        let identity = directory
+            .run_blocking(check)
+            .await
+            .map_err(|error| ReplicaError::from_load_error("start server", error))?;
         let executor = transport.environment().executor;
         let convert_error = |error| ReplicaError::new("start thread", error);
         let start_thread = |name| executor.start_thread(name).map_err(convert_error);

@@ -10,6 +10,7 @@ mod mount_table;
 mod options;
 mod process;
 mod progress;
+mod service_manager;
 mod status_text;
 
 use std::io;
@@ -160,10 +161,15 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
 }
 
 fn main() -> std::process::ExitCode {
+    let mut refusal_status = 1;
     let result = match std::env::args_os().nth(1).unwrap_or_default().to_str() {
         Some(logmerge_fuse::WATCHDOG_ARGUMENT) => commands::mount::run_watchdog(),
         Some(logmerge_fuse::TLB_BARRIER_ARGUMENT) => logmerge_fuse::run_tlb_barriers().map_err(Into::into),
-        _ => run_command(CommandLine::parse()),
+        _ => {
+            let command_line = CommandLine::parse();
+            refusal_status = command_line.options.refusal_status;
+            run_command(command_line)
+        }
     };
     let Err(error) = result else {
         return std::process::ExitCode::SUCCESS;
@@ -171,7 +177,8 @@ fn main() -> std::process::ExitCode {
     if error.downcast_ref::<io::Error>().is_none_or(|error| error.kind() != io::ErrorKind::BrokenPipe) {
         eprintln!("{}{error:#}", process::ERROR_PREFIX);
     }
-    std::process::ExitCode::FAILURE
+    _ = service_manager::notify_failure(&format!("{error:#}"));
+    if service_manager::is_refusal(&error) { refusal_status.into() } else { std::process::ExitCode::FAILURE }
 }
 
 #[test]

@@ -26,6 +26,9 @@ pub struct GlobalOptions {
     /// Runtime threads [default: one per core, up to 4 for a server, 8 for a store, 2 for a mount, 1 for a worker]
     #[arg(long = "runtime-threads", global = true, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub runtime_thread_count: Option<u16>,
+    /// The exit status if the configuration, credentials or data directory are refused, which no restart cures
+    #[arg(long, global = true, value_name = "STATUS", default_value_t = 1, value_parser = clap::value_parser!(u8).range(1..))]
+    pub refusal_status: u8,
     /// For `faults run` only: inject the clock and disk faults that this file describes
     #[arg(long, global = true, hide = true, value_name = "FILE")]
     fault_file: Option<PathBuf>,
@@ -43,7 +46,9 @@ impl GlobalOptions {
     pub fn load_config(&self, overrides: &SettingOverrides) -> anyhow::Result<ClusterConfig> {
         anyhow::ensure!(
             self.config.is_some() || self.get_config_path().exists(),
-            "no configuration file: pass --config FILE, set LOGMERGE_CONFIG or create {DEFAULT_CONFIG_PATH}"
+            ConfigError(format!(
+                "no configuration file: pass --config FILE, set LOGMERGE_CONFIG or create {DEFAULT_CONFIG_PATH}"
+            ))
         );
         let mut config = ClusterConfig::load(self.get_config_path(), &overrides.assignments)?;
         config.settings.max_version = self.max_version.map_or(Version::LATEST, Version);
@@ -160,11 +165,11 @@ pub struct NodeOptions {
 impl NodeOptions {
     pub fn get_store_config<'a>(&self, config: &'a ClusterConfig) -> anyhow::Result<&'a StoreConfig> {
         config.stores.get(self.index as usize).with_context(|| {
-            format!(
+            ConfigError(format!(
                 "store index is not in the configuration (store_index={}, store_count={})",
                 self.index,
                 config.stores.len()
-            )
+            ))
         })
     }
 }

@@ -7,6 +7,7 @@ use logmerge_server::ShardServer;
 
 use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::watch_termination;
+use crate::service_manager::notify_ready;
 
 const EXAMPLES: &str =
     "It needs the server credentials, and no data directory or entry in the configuration file.
@@ -41,6 +42,7 @@ pub async fn run(Arguments { listen, daemon }: Arguments, options: &GlobalOption
     let transport = options.create_transport(Role::Server, &daemon).await?;
     let server = ShardServer::start(transport, listen.clone()).await?;
     tracing::info!(address = listen, "shard server started");
+    notify_ready();
     tokio::select! {
         failure = server.wait_for_failure() => return Err(failure.into()),
         () = watch_termination()? => {}

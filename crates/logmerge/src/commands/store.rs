@@ -7,6 +7,7 @@ use logmerge_store::{StoreNode, StoreOptions};
 
 use crate::options::{DaemonOptions, GlobalOptions, NodeOptions};
 use crate::process::watch_termination;
+use crate::service_manager::notify_ready;
 
 const EXAMPLES: &str = "Examples:
   logmerge store --config /etc/logmerge/cluster.toml --index 0 --data-directory /var/lib/logmerge/store-0";
@@ -28,6 +29,7 @@ pub async fn run(Arguments { node, daemon }: Arguments, options: &GlobalOptions)
     let disk = options.open_disk(&node.data_directory, &transport.config().settings)?;
     let mut store = StoreNode::start(transport, disk, store_options).await?;
     tracing::info!(store_id = node.index, "store started");
+    notify_ready();
     tokio::select! {
         biased;
         _ = watch_termination()? => Ok(()),

@@ -5,6 +5,7 @@ use logmerge_rpc::Role;
 
 use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::{format_node_name, watch_termination};
+use crate::service_manager::notify_ready;
 
 const EXAMPLES: &str = "Examples:
   logmerge worker --config /etc/logmerge/cluster.toml --set merge_window_size=16MiB";
@@ -23,6 +24,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     let name = format_node_name(format_args!("worker-{}", std::process::id()));
     tracing::info!(name, "worker started");
     let _worker = Worker::start(transport, name);
+    notify_ready();
     watch_termination()?.await;
     Ok(())
 }

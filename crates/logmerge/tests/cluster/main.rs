@@ -13,6 +13,7 @@ mod load;
 mod posix;
 mod repair;
 mod server_restarts;
+mod service_manager;
 mod shutdown;
 mod stored_cluster;
 mod unmount;
