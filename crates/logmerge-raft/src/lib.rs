@@ -69,6 +69,11 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
         Version::FIRST_GATED
     }
 
+    /// Returns that version from the first bytes of the encoding of `Self`, which a later build may have written.
+    fn decode_version(_bytes: &[u8]) -> Version {
+        Version::FIRST_GATED
+    }
+
     /// Applied between two terms. See [`Leadership::raise_version`].
     fn raise_version(&mut self, _version: Version) {}
 

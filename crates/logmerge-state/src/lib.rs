@@ -264,6 +264,10 @@ impl StateMachine for ClusterState {
         self.version
     }
 
+    fn decode_version(bytes: &[u8]) -> Version {
+        bytes.first().copied().map(Version).unwrap_or_default()
+    }
+
     fn raise_version(&mut self, version: Version) {
         self.version = self.version.max(version);
         tracing::info!(%version, raft_index = self.applied_index, "raised the cluster version");

@@ -21,8 +21,8 @@ async fn start_cluster() -> (TestCluster, FileSystem, [NodeId; 3]) {
 }
 
 async fn commit_file(client: &FileSystem, name: &str) {
-    client.write(name, name.to_owned()).await.unwrap();
-    client.commit().await.unwrap();
+    timeout(3 * LEASE, client.write(name, name.to_owned())).await.expect("no leader serves").unwrap();
+    timeout(3 * LEASE, client.commit()).await.expect("no leader serves").unwrap();
     sleep(LEASE).await;
 }
 

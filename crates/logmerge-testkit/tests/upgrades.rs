@@ -207,7 +207,7 @@ async fn old_node_is_refused_after_the_finalization_and_changes_nothing_on_its_d
 /// Runs `join_node` at each of many offsets around the start of a finalization. Both outcomes must occur.
 async fn race_finalization(join_node: impl AsyncFn(&TestCluster)) {
     let mut outcomes = Vec::new();
-    for offset_millis in [0, 200].into_iter().chain((86..110).step_by(2)) {
+    for offset_millis in [0, 200].into_iter().chain(88..102) {
         let cluster = start_upgraded_cluster().await;
         cluster.network().set_latency(Duration::from_millis(1)..=Duration::from_millis(1));
         let finalize = async {
@@ -236,6 +236,11 @@ async fn old_client_that_joins_during_a_finalization_is_refused_or_prevents_it()
             .await
             .expect("a registered client keeps its service");
         }
+        let status = cluster.get_upgrade_status().await;
+        assert!(
+            status.cluster_version == OLD || status.nodes.iter().all(|node| node.kind != NodeKind::Client),
+            "{status:#?}"
+        );
     })
     .await;
 }

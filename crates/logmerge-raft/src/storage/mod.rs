@@ -37,7 +37,7 @@ pub(crate) use snapshot::{ChunkPosition, Snapshot, SnapshotFile, SnapshotStore, 
 
 use crate::applied_state::AppliedState;
 use crate::restart_rule::Activation;
-use crate::types::{LogId, RaftId, create_generation_entry};
+use crate::types::{LogId, RaftId, SnapshotMeta, create_generation_entry};
 use crate::version_change::check_entries;
 use crate::{LogGaps, StateMachine};
 
@@ -129,7 +129,7 @@ struct DiskContents<S> {
 }
 
 impl<S: StateMachine> DiskContents<S> {
-    fn read(directory: &DataDirectory) -> io::Result<Self> {
+    fn read(directory: &DataDirectory, max_version: Version) -> io::Result<Self> {
         let mut contents = Self::default();
         match SnapshotFile::open(directory) {
             Ok(file) => {
@@ -156,7 +156,14 @@ impl<S: StateMachine> DiskContents<S> {
                             generations: gaps.into(),
                         }
                     }
-                    _ => file.decode()?,
+                    _ => {
+                        let chunk = file.read_chunk(&mut { ChunkPosition::FIRST })?;
+                        let mut input = chunk.as_slice();
+                        let _fields_before_state: (SnapshotMeta, u64, u64) = decode_value(&mut input)?;
+                        (S::decode_version(input).check_supported(max_version, "the Raft snapshot"))
+                            .map_err(io::Error::other)?;
+                        file.decode()?
+                    }
                 };
                 check_index(contents.applied.meta.last_log_id)?;
                 contents.snapshot =
@@ -171,6 +178,9 @@ impl<S: StateMachine> DiskContents<S> {
             while !payload.is_empty() {
                 let record: Record = decode_value(&mut payload)?;
                 check_index(record.get_log_id())?;
+                if let Record::Append(entry) = &record {
+                    check_entries([entry], max_version).map_err(io::Error::other)?;
+                }
                 contents.log.check_record(&record)?;
                 contents.log.apply_record(record);
             }
@@ -187,12 +197,6 @@ impl<S: StateMachine> DiskContents<S> {
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
         Ok(contents)
-    }
-
-    fn check_version(&self, max_version: Version) -> io::Result<()> {
-        (self.applied.state.get_version().check_supported(max_version, "the Raft snapshot"))
-            .and_then(|()| check_entries(&self.log.get_entries(.., u64::MAX), max_version))
-            .map_err(io::Error::other)
     }
 }
 
@@ -221,11 +225,10 @@ impl<S: StateMachine> Storage<S> {
     ) -> io::Result<Self> {
         let generation = tolerate_corruption(identity, identity.read_generation(&*directory.disk))?;
         let contents = match generation {
-            Some(_) => tolerate_corruption(identity, DiskContents::read(&directory))?,
+            Some(_) => tolerate_corruption(identity, DiskContents::read(&directory, max_version))?,
             None => None,
         };
         if let Some(contents) = &contents {
-            contents.check_version(max_version)?;
             tolerate_corruption(identity, contents.log_end.verify(&*directory.disk))?;
         }
         match generation {
