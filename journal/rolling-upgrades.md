@@ -48,3 +48,20 @@ A tunnel names its target by index, so since tunnels a mount with an old address
 
 A store of version 3 kept its identity until a leader accepted it, but opening its blocks wrote the summaries of open zones. It now waits for one accepted handshake first.
 Development builds of version 4 wrote other snapshots and digests under the same number. The server's identity has one more field, by which their directories are refused.
+
+## Evidence
+
+`upgrades.rs` in the cluster tests restarts eight nodes under `fsync` load three times: to version 5, back to 4 by SIGKILL, and to 5 again. It then finalizes. No call fails.
+It was also run with a real version 4 binary, built with the version 5 commit reverted. That found what the limited build had hidden: it refused a version 5 snapshot only with `SerdeCustomError`,
+because postcard drops the text of an error. Both now read the version before they decode the state.
+
+| Mutation | Failing test |
+|---|---|
+| The new command is proposed at version 4 | The rolling upgrade in the testkit |
+| The new report field is filled at version 4 | The same |
+| No second check after the term ends | The race with a joining client. It passed at first, since that client is registered but never answered; the test now inspects the registrations |
+| Nodes ignore published addresses | The moved server |
+
+A cluster of the development build 5d7a3f18 is refused by its servers, whose directories stay unchanged. Its stores only close their open zones, and that build then read all files with a clean `fsck`.
+
+**Not covered:** a hand-written codec that writes a new form too early passes in the limited build, which can read it. No test downgrades a majority between the check and the entry. The units were not run under systemd.

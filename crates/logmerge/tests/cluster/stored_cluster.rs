@@ -103,6 +103,11 @@ fn cluster_of_format_version_3_opens_whole_and_merges() {
 }
 
 #[test]
+fn cluster_of_format_version_4_opens_whole_and_merges() {
+    check_stored_cluster(4);
+}
+
+#[test]
 fn log_of_format_version_1_replays_with_its_outcomes() {
     check_recorded_log("1");
 }
@@ -247,6 +252,7 @@ fn check_stored_cluster(format_version: u8) {
     let expected_listing = cluster.run_script("cat listing");
     assert_eq!(list_files(&cluster, 0), expected_listing);
     cluster.run_command("fsck --read-data");
+    cluster.run_command("upgrade finalize");
     cluster.run_command("merge resume");
     cluster.run_command("merge wait");
     assert_eq!(list_files(&cluster, 1), expected_listing);
