@@ -21,6 +21,7 @@ mod rpc_client;
 mod rpc_server;
 mod server_addresses;
 mod server_client;
+mod signal;
 #[cfg(test)]
 mod tests;
 mod transport;
