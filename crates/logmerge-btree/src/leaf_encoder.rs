@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{BlockError, BlockWriter, Child, Item, Leaf, Node, NodeRef};
+use logmerge_format::{BlockError, BlockWriter, Child, Item, Leaf, Node, NodeLifetime, NodeRef};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::{LeafBuilder, NodeReader};
@@ -47,7 +47,7 @@ fn encode_parts(parts: Vec<LeafPart>, leaf_size_bytes: usize) -> Vec<EncodedLeaf
             })
         });
         builder.pack_items(merged_items, |node| {
-            let bytes = node.encode();
+            let bytes = node.encode_for_lifetime(NodeLifetime::UntilNextMerge);
             encoded.push((old_node, node, bytes));
         });
     }

@@ -9,8 +9,24 @@ use super::column::DecodeResult;
 
 /// `journal/leaf-encoding.md` compares the levels.
 const ZSTD_LEVEL: i32 = 1;
-/// Shorter inputs, such as the columns of a leaf of random inline data, cannot repay the zstd frame and tables.
-const MIN_INPUT_BYTES: usize = 128;
+
+/// How long a node is expected to be stored, which decides what its compression may cost.
+#[derive(Clone, Copy)]
+pub enum NodeLifetime {
+    UntilNextMerge,
+    Unlimited,
+}
+
+impl NodeLifetime {
+    fn get_min_input_bytes(self) -> usize {
+        match self {
+            // zstd builds its tables for each input, which takes longer than sending the few bytes that it saves.
+            Self::UntilNextMerge => 1024,
+            // Shorter inputs, such as the columns of a leaf of random inline data, cannot repay the zstd frame and tables.
+            Self::Unlimited => 128,
+        }
+    }
+}
 
 thread_local! {
     static COMPRESSOR: RefCell<Compressor<'static>> =
@@ -19,8 +35,8 @@ thread_local! {
 }
 
 /// Returns a zstd frame that is shorter than `input`, or else `input`.
-pub(super) fn compress_bytes(input: &[u8]) -> Cow<'_, [u8]> {
-    if input.len() < MIN_INPUT_BYTES {
+pub(super) fn compress_bytes(input: &[u8], lifetime: NodeLifetime) -> Cow<'_, [u8]> {
+    if input.len() < lifetime.get_min_input_bytes() {
         return input.into();
     }
     let frame =

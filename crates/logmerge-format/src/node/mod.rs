@@ -15,6 +15,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use column::ColumnReader;
+pub use compression::NodeLifetime;
 pub use delta::*;
 pub use leaf::*;
 pub use parent::*;
@@ -39,9 +40,13 @@ pub enum Node {
 impl Node {
     /// Panics on a node that [`Node::decode`] would reject: one that is empty, unsorted or too large.
     pub fn encode(&self) -> Bytes {
+        self.encode_for_lifetime(NodeLifetime::Unlimited)
+    }
+
+    pub fn encode_for_lifetime(&self, lifetime: NodeLifetime) -> Bytes {
         let mut block = vec![BLOCK_FORMAT_VERSION, self.level()];
         match self {
-            Self::Leaf(leaf) => leaf_codec::encode_leaf(leaf, &mut block),
+            Self::Leaf(leaf) => leaf_codec::encode_leaf(leaf, lifetime, &mut block),
             Self::Parent(parent) => parent.encode(&mut block),
         }
         block.into()

@@ -7,7 +7,7 @@ use zerocopy::FromBytes;
 use super::name_templates::{NameTemplates, ParsedName};
 use super::*;
 use crate::node::column::{ColumnWriter, count_shared_bytes, is_lowercase_hex, parse_hex_digits};
-use crate::node::compression::compress_bytes;
+use crate::node::compression::{NodeLifetime, compress_bytes};
 use crate::node::packed_column::write_packed_column;
 use crate::{DirectoryTimeValue, EntryValue, ItemRef, KeyFields, Leaf};
 
@@ -47,19 +47,19 @@ struct Encoder {
     previous: PreviousFields,
 }
 
-pub(crate) fn encode_leaf(leaf: &Leaf, block: &mut Vec<u8>) {
+pub(crate) fn encode_leaf(leaf: &Leaf, lifetime: NodeLifetime, block: &mut Vec<u8>) {
     thread_local! {
         /// Kept for the capacity of its buffers.
         static ENCODER: RefCell<Encoder> = RefCell::default();
     }
     let item_bytes = leaf.item_bytes();
     assert!((1..=MAX_LEAF_ITEM_BYTES).contains(&item_bytes), "invalid leaf size (item_bytes={item_bytes})");
-    ENCODER.with_borrow_mut(|encoder| encoder.write_leaf(leaf, block));
+    ENCODER.with_borrow_mut(|encoder| encoder.write_leaf(leaf, lifetime, block));
 }
 
 /// The methods that return a `u8` return the bits to set in the item's header.
 impl Encoder {
-    fn write_leaf(&mut self, leaf: &Leaf, block: &mut Vec<u8>) {
+    fn write_leaf(&mut self, leaf: &Leaf, lifetime: NodeLifetime, block: &mut Vec<u8>) {
         self.columns.iter_mut().for_each(Vec::clear);
         self.packed.iter_mut().for_each(Vec::clear);
         self.raw.clear();
@@ -79,7 +79,7 @@ impl Encoder {
         }
 
         let columns = self.columns.concat();
-        let compressed = compress_bytes(&columns);
+        let compressed = compress_bytes(&columns, lifetime);
         let raw_bytes = self.raw.len();
         self.raw.push(0);
         for (index, values) in self.packed.iter().enumerate().filter(|(_, values)| !values.is_empty()) {
