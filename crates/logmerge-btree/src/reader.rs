@@ -73,6 +73,12 @@ impl NodeReader {
         self.cache.as_ref().map_or(0, |cache| cache.weight())
     }
 
+    pub fn clear_cache(&self) {
+        if let Some(cache) = &self.cache {
+            cache.clear();
+        }
+    }
+
     pub(crate) fn cache_node(&self, reference: NodeRef, node: Node) {
         if let Some(cache) = &self.cache {
             cache.insert(reference, node);

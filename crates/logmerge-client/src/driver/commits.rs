@@ -363,6 +363,7 @@ impl Committer {
     /// Makes the next attempt write an empty tree, in segments of its own (I8).
     fn abandon_tree(&mut self) {
         self.tree = None;
+        self.shared.active_tree_nodes.clear_cache();
         self.log_writer.abandon_writes();
     }
 

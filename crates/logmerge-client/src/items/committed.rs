@@ -110,7 +110,9 @@ impl CommittedCache {
 
     /// Returns `None` if the key is unknown, and `Some(None)` if it is absent.
     pub fn get(&self, key: &Key, tick: u64) -> Option<Option<&Bytes>> {
-        let (entry_key, entry) = self.entries.range::<Key, _>(..=key).next_back()?;
+        // A range search also descends to the first key, so the usual case avoids it.
+        let find_previous = || self.entries.range::<Key, _>(..key).next_back();
+        let (entry_key, entry) = self.entries.get_key_value(key).or_else(find_previous)?;
         let value = if entry_key == key {
             entry.value.as_ref()?.as_ref()
         } else {

@@ -77,7 +77,7 @@ impl Shards {
 
     /// Whether `view` satisfies I4 for the lock range `range`. A grant can arrive after the outcome of a later commit.
     pub fn has_own_commits(&self, view: &View, range: &KeyRange) -> bool {
-        view.applied_index >= self.recent_commits.find_index(range)
+        view.applied_index >= self.recent_commits.raise_index(view.applied_index, range)
     }
 
     /// The index that a host must reach before it handles `message`. All later messages to that host wait meanwhile.
@@ -87,9 +87,7 @@ impl Shards {
             ClientLockMessage::Release(release) => release
                 .ranges
                 .iter()
-                .map(|(range, _)| self.recent_commits.find_index(range))
-                .max()
-                .unwrap_or(0),
+                .fold(0, |index, (range, _)| self.recent_commits.raise_index(index, range)),
             // `has_own_commits` checks the view of each grant.
             ClientLockMessage::RequestLocks { .. }
             | ClientLockMessage::ReclaimLocks(_)

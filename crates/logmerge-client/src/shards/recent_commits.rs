@@ -29,9 +29,9 @@ impl RecentCommits {
         self.commits.push_back((raft_index, items.iter().map(|item| item.key.clone()).collect()));
     }
 
-    /// Returns an index that includes every acknowledged commit of this client under the lock range `range`.
-    pub fn find_index(&self, range: &KeyRange) -> u64 {
-        let mut raft_index = self.base_index;
+    /// Returns an index, at least `min_index`, that includes every acknowledged commit of this client under the lock range `range`.
+    pub fn raise_index(&self, min_index: u64, range: &KeyRange) -> u64 {
+        let mut raft_index = self.base_index.max(min_index);
         for KeyRange { start, end } in range.iter_protected_ranges() {
             for (commit_index, keys) in self.commits.iter().rev() {
                 if *commit_index > raft_index
@@ -61,7 +61,7 @@ mod tests {
             );
         }
         let indexes =
-            [2, 10, 99].map(|number| commits.find_index(&KeyRange::for_attributes(InodeNumber(number))));
+            [2, 10, 99].map(|number| commits.raise_index(0, &KeyRange::for_attributes(InodeNumber(number))));
         assert_eq!(indexes, [4, 10, 4]);
     }
 }
