@@ -24,6 +24,8 @@ Only the last was built; the comparison is an argument.
 - **The limit starts at 4 MiB and grows at most fourfold per commit**, since socket buffers and token buckets make a small burst look fast.
 - **Commits below `dirty_limit` are pipelined**, not only those of at most 1 MiB. Otherwise the link would be idle for one record latency in every 50 ms. A cut refuses both records, so the
   repeated record now keeps the data blocks of both. The first version also pipelined transactions that had reached `dirty_limit`. A test of the commit count showed that three were then uncommitted.
+- **A pipelined transaction may replace a block of the previous one.** The first version forbade that, so a stream of small writes, which ends each transaction inside a chunk, was never pipelined.
+  Its record now releases that block. If both records are refused, the block was never published, and the data of both is written again.
 
 ## Measurements
 
@@ -40,4 +42,3 @@ At 100 Mbit/s, one write of 1 MiB is one operation and takes 0.25 s, so two of t
 
 - While the stores are down, a client that has never written fast blocks after 8 MiB, not 64.
 - A burst that `dirty_limit` used to absorb now proceeds at the link's rate.
-- A stream whose writes are not aligned to chunks changes a chunk of the previous transaction, and so is not pipelined.

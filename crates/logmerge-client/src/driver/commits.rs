@@ -18,7 +18,8 @@ use std::time::Duration;
 use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
 use logmerge_format::{
-    BlockError, BlockWriter, CommitSummary, DataBlock, Item, Key, NodeRef, SegmentId, Sequence, TreeId,
+    BlockError, BlockRef, BlockWriter, CommitSummary, DataBlock, Item, Key, NodeRef, SegmentId, Sequence,
+    TreeId,
 };
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, SegmentWrite};
 use logmerge_runtime::Settings;
@@ -82,12 +83,19 @@ impl WrittenData {
 struct Commit {
     transactions: Vec<Arc<FrozenTransaction>>,
     data: WrittenData,
+    /// The data blocks of the previous commit that this one replaces, if it was pipelined after it.
+    replaced_blocks: Vec<BlockRef>,
     failure_count: u32,
 }
 
 impl Commit {
     fn new(transaction: Arc<FrozenTransaction>) -> Self {
-        Self { transactions: vec![transaction], data: WrittenData::default(), failure_count: 0 }
+        Self {
+            transactions: vec![transaction],
+            data: WrittenData::default(),
+            replaced_blocks: Vec::new(),
+            failure_count: 0,
+        }
     }
 
     fn get_last_transaction(&self) -> &FrozenTransaction {
@@ -107,12 +115,11 @@ impl Commit {
 
     /// Whether the open transaction may be frozen before this commit has finished.
     fn permits_pipelining(&self, items: &Items, settings: &Settings) -> bool {
-        // An empty transaction is reported as committed when it is frozen, and only a published block can be released.
+        // An empty transaction is reported as committed when it is frozen.
         // Transactions that reach `dirty_limit` are not pipelined, since a third one would fill meanwhile.
         items.open().change_count > 0
             && !items.open().is_full(settings)
             && !self.get_last_transaction().contents.is_full(settings)
-            && !self.data.extents.iter().any(|(key, _)| items.has_open_change(key))
     }
 }
 
@@ -200,7 +207,7 @@ async fn wait_for_transaction(shared: &Shared) -> Arc<FrozenTransaction> {
 }
 
 /// Freezes the open transaction when its commit is requested and can be pipelined after `previous`.
-async fn wait_for_pipelined_transaction(shared: &Shared, previous: &Commit) -> Arc<FrozenTransaction> {
+async fn wait_for_pipelined_commit(shared: &Shared, previous: &Commit) -> Commit {
     loop {
         {
             let mut state = shared.state.lock();
@@ -208,7 +215,11 @@ async fn wait_for_pipelined_transaction(shared: &Shared, previous: &Commit) -> A
                 && previous.permits_pipelining(&state.items, shared.settings())
             {
                 shared.metrics.pipelined_commits.inc();
-                return state.freeze_transaction().expect("a pipelined transaction has changes");
+                let replaced =
+                    previous.data.extents.iter().filter(|(key, _)| state.items.has_open_change(key));
+                let replaced_blocks = replaced.map(|(_, block)| block.reference).collect();
+                let transaction = state.freeze_transaction().expect("a pipelined transaction has changes");
+                return Commit { replaced_blocks, ..Commit::new(transaction) };
             }
         }
         shared.signals.commit_needed.notified().await;
@@ -233,7 +244,7 @@ fn build_items(
 impl Committer {
     /// Commits `transaction` and those that are pipelined after it.
     async fn commit_transactions(&mut self, transaction: Arc<FrozenTransaction>) {
-        let mut next = Some(self.start_commit(transaction).await);
+        let mut next = Some(self.start_commit(Commit::new(transaction)).await);
         while let Some(Attempt { mut commit, record }) = next.take() {
             let result = match record {
                 Ok(record) => Ok(self.finish_attempt(&commit, record, &mut next).await),
@@ -249,9 +260,12 @@ impl Committer {
                 if let Ok(record) = &mut pipelined.record {
                     let outcome = record.wait_for_outcome().await;
                     assert_eq!(Some(&outcome), result.as_ref().ok(), "a pipelined record was not refused");
+                }
+                // No record can both publish and release a block.
+                can_keep_data &= pipelined.record.is_ok() && pipelined.commit.replaced_blocks.is_empty();
+                if can_keep_data {
                     commit.data.append_blocks(pipelined.commit.data);
                 }
-                can_keep_data &= pipelined.record.is_ok();
                 commit.transactions.append(&mut pipelined.commit.transactions);
             }
             if !can_keep_data {
@@ -264,11 +278,11 @@ impl Committer {
     }
 
     /// Every earlier record has applied.
-    async fn start_commit(&mut self, transaction: Arc<FrozenTransaction>) -> Attempt {
+    async fn start_commit(&mut self, commit: Commit) -> Attempt {
         if self.tree.is_some() && !self.can_extend_tree() {
             self.abandon_tree();
         }
-        self.start_attempt(Commit::new(transaction)).await
+        self.start_attempt(commit).await
     }
 
     fn can_extend_tree(&self) -> bool {
@@ -290,7 +304,7 @@ impl Committer {
         let outcome = tokio::select! {
             biased;
             outcome = record.wait_for_outcome() => outcome,
-            transaction = wait_for_pipelined_transaction(&shared, commit), if self.can_extend_tree() => {
+            next = wait_for_pipelined_commit(&shared, commit), if self.can_extend_tree() => {
                 let finish = async {
                     let outcome = record.wait_for_outcome().await;
                     if is_applied(outcome) {
@@ -298,7 +312,7 @@ impl Committer {
                     }
                     outcome
                 };
-                let (outcome, attempt) = futures::join!(finish, self.start_attempt(Commit::new(transaction)));
+                let (outcome, attempt) = futures::join!(finish, self.start_attempt(next));
                 *pipelined = Some(attempt);
                 outcome
             }
@@ -309,8 +323,8 @@ impl Committer {
             tokio::select! {
                 biased;
                 () = &mut finish => {}
-                transaction = wait_for_pipelined_transaction(&shared, commit) => {
-                    *pipelined = Some(futures::join!(finish, self.start_commit(transaction)).1);
+                next = wait_for_pipelined_commit(&shared, commit) => {
+                    *pipelined = Some(futures::join!(finish, self.start_commit(next)).1);
                 }
             }
         }
@@ -416,7 +430,7 @@ impl Committer {
             summary: CommitSummary::from_items(&items),
             log_writes,
             data_writes: commit.data.writes.get_or_insert(data_writes).clone(),
-            released_blocks: released_blocks.copied().collect(),
+            released_blocks: released_blocks.chain(&commit.replaced_blocks).copied().collect(),
             sealed_segments: self.unsealed_segments.clone(),
         }));
         let first_sequence = commit.transactions[0].sequence;

@@ -309,17 +309,19 @@ impl Items {
     }
 
     /// Removes the oldest `transaction_count` frozen transactions, whose items are cached and which wrote the data blocks
-    /// `extents`. No other frozen transaction replaces those.
+    /// `extents`. The commit of a later frozen transaction releases those that it replaces.
     pub fn finish_commit(&mut self, transaction_count: usize, extents: &[(Key, DataBlock)]) {
-        for (key, block) in extents {
-            if self.has_open_change(key) {
-                self.open.released_blocks.push(block.reference);
-            }
-        }
         for transaction in self.frozen.drain(..transaction_count) {
             for shard_index in transaction.changes.iter_shard_indexes() {
                 let (sequence, _) = self.shards[shard_index].get_mut().frozen.remove(0);
                 assert_eq!(sequence, transaction.sequence, "commits must finish in order");
+            }
+        }
+        for (key, block) in extents {
+            if self.has_open_change(key)
+                && !self.get_shard(key).frozen.iter().any(|(_, changes)| changes.contains_key(key))
+            {
+                self.open.released_blocks.push(block.reference);
             }
         }
     }

@@ -117,7 +117,35 @@ async fn item_of_the_first_record_can_be_taken_while_the_second_is_outstanding()
 }
 
 #[tokio::test(start_paused = true)]
-async fn transaction_that_is_empty_or_replaces_a_pending_extent_waits_for_the_outcome() {
+async fn chunk_that_every_transaction_replaces_leaks_no_block_whenever_a_cut_refuses_them() {
+    for cut_millis in (0..90).step_by(5) {
+        let (cluster, [writer, reader]) = start_cluster(Settings::default()).await;
+        let inode = create_inode(&writer).await;
+        writer.commit().await.unwrap();
+        cluster.network().set_latency(Duration::from_millis(5)..=Duration::from_millis(5));
+        let create_contents = |version: u8| Bytes::from(vec![version; CONTENTS.len()]);
+        let commit_version = async |version: u8| {
+            sleep(Duration::from_millis(7) * version.into()).await;
+            run_operation(&writer, |operation| operation.write_chunk(inode, 0, create_contents(version)))
+                .await;
+            writer.commit().await.unwrap();
+        };
+        tokio::join!(futures::future::join_all((0..12).map(commit_version)), async {
+            sleep(Duration::from_millis(cut_millis)).await;
+            cluster.finalize_trees().await;
+        });
+        assert!(get_counter(&writer, "client_pipelined_commits") > 0, "cut_millis={cut_millis}");
+        let contents = run_operation(&reader, |operation| operation.read_chunk(inode, 0)).await;
+        assert!(contents == Some(create_contents(11)), "cut_millis={cut_millis}");
+        run_operation(&reader, |operation| operation.delete(Key::for_data(inode, 0))).await;
+        reader.commit().await.unwrap();
+        assert_eq!(get_counter(&writer, "client_fences"), 0);
+        assert_no_leaked_blocks(&cluster).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn transaction_that_is_empty_or_replaces_a_pending_extent_commits_in_order_and_leaks_no_block() {
     let (cluster, [writer]) = start_cluster(Settings::default()).await;
     let inode = create_inode(&writer).await;
     writer.commit().await.unwrap();
