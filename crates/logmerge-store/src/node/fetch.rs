@@ -22,6 +22,7 @@ use crate::protocol::{
 
 /// Bounds the buffers to `MAX_CONCURRENT_FETCHES` responses of at most 16 MiB.
 const MAX_CONCURRENT_FETCHES: usize = 8;
+const TYPICAL_BLOCK_BYTES: usize = 16 << 10;
 
 pub(super) async fn run_fetcher(state: Arc<NodeState>) {
     let fetcher = Fetcher { state, next_fetch_time: Instant::now().into(), has_seen_mismatch: false.into() };
@@ -62,7 +63,9 @@ impl Fetcher {
         let ids: Vec<_> =
             missing_indexes.iter().map(|block_index| BlockId { segment_id, block_index }).collect();
         let (mut result, mut failures) = (Ok(()), FetchFailures::default());
-        for chunk in ids.chunks(MAX_READ_BLOCKS) {
+        // A request is charged when it has been answered, so a large one would exceed a low `repair_rate` for minutes.
+        let max_block_count = state.environment.settings.repair_rate.as_u64() as usize / TYPICAL_BLOCK_BYTES;
+        for chunk in ids.chunks(max_block_count.clamp(1, MAX_READ_BLOCKS)) {
             // A block that no peer has must not keep the others from being fetched.
             result = self.fetch_blocks(segment_id, chunk.to_vec(), &mut failures).await.and(result);
             if let Err(RequestError::Full { .. } | RequestError::Disk(_)) = result {
