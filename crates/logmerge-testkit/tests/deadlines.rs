@@ -1,5 +1,7 @@
 //! A client keeps its changes unless another one has to wait for them, and no wait exceeds its limit.
 
+mod common;
+
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -8,6 +10,8 @@ use logmerge_rpc::Role;
 use logmerge_runtime::{ByteSize, Disk, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::{sleep, timeout};
+
+use self::common::raise_drain_limit;
 
 const LEASE: Duration = Duration::from_secs(10);
 const STORES: [NodeId; 3] = [NodeId::Store(0), NodeId::Store(1), NodeId::Store(2)];
@@ -27,6 +31,7 @@ async fn new_leader_does_not_grant_the_space_of_a_client_that_has_not_reconnecte
         (connect_client(&cluster, "holder").await, connect_client(&cluster, "writer").await);
     writer.write("output", Vec::new()).await.unwrap();
     writer.commit().await.unwrap();
+    raise_drain_limit(&holder).await;
     holder.write("held", vec![1; 15 * MIB]).await.unwrap();
     writer.write("output", vec![2]).await.unwrap();
     cluster.network().isolate_host("holder");

@@ -1,5 +1,7 @@
 //! Slow stores cost only time, and a lack of progress still ends each wait.
 
+mod common;
+
 use std::time::Duration;
 
 use futures::future::{join, join_all};
@@ -8,6 +10,8 @@ use logmerge_rpc::Role;
 use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::{sleep, timeout};
+
+use self::common::raise_drain_limit;
 
 const LEASE: Duration = Duration::from_secs(10);
 const STORES: [NodeId; 3] = [NodeId::Store(0), NodeId::Store(1), NodeId::Store(2)];
@@ -55,6 +59,7 @@ async fn exhaust_credit(cluster: &TestCluster) -> (FileSystem, FileSystem) {
     let (holder, writer) = (connect_client(cluster, "holder").await, connect_client(cluster, "writer").await);
     writer.write("/output", Vec::new()).await.unwrap();
     writer.commit().await.unwrap();
+    raise_drain_limit(&holder).await;
     holder.write("/held", vec![1; 20 * MIB]).await.unwrap();
     writer.metadata("/output").await.unwrap();
     (holder, writer)
@@ -206,6 +211,7 @@ async fn commit_stalls_only_when_its_writes_stop() {
     for is_partitioned in [false, true] {
         let cluster = start_cluster(ClusterOptions::default()).await;
         let client = connect_client(&cluster, "writer").await;
+        raise_drain_limit(&client).await;
         client.write("/output", vec![1; 8 * MIB]).await.unwrap();
         limit_bandwidth(&cluster, &STORES, MIB);
         let wait_for_stall = join(client.wait_for_commit_stall(LEASE * 2), async {
