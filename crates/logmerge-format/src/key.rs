@@ -10,6 +10,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
+use smallvec::SmallVec;
 
 use crate::{InodeGroup, InodeNumber};
 
@@ -85,22 +86,16 @@ pub fn compare_keys(left: &[u8], right: &[u8]) -> Ordering {
     }
 }
 
-/// The longest key that needs no allocation: that of a name of 37 bytes, such as the successor of a UUID.
-const INLINE_BYTES: usize = 47;
+/// The longest key that needs no allocation.
+const INLINE_BYTES: usize = 23;
 
 /// Cloning allocates nothing, and most comparisons read only `head`.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone, Default, PartialEq, Eq)]
 pub struct Key {
     /// The first `INLINE_BYTES`, padded with zeros, and then the length, up to `INLINE_BYTES + 1`.
     head: [u8; INLINE_BYTES + 1],
-    /// All bytes of a longer key. The `Box` saves a word in every key.
-    long_bytes: Option<Arc<Box<[u8]>>>,
-}
-
-impl Default for Key {
-    fn default() -> Self {
-        Self::from_bytes(&[])
-    }
+    /// All bytes of a longer key.
+    long_bytes: Option<Arc<[u8]>>,
 }
 
 impl Ord for Key {
@@ -132,25 +127,20 @@ impl Hash for Key {
 impl Key {
     #[inline]
     pub fn from_bytes(bytes: &[u8]) -> Self {
-        Self::from_parts(bytes, &[])
+        let (mut head, inline_count) = ([0; INLINE_BYTES + 1], bytes.len().min(INLINE_BYTES));
+        head[..inline_count].copy_from_slice(&bytes[..inline_count]);
+        head[INLINE_BYTES] = bytes.len().min(INLINE_BYTES + 1) as u8;
+        Self { head, long_bytes: (bytes.len() > INLINE_BYTES).then(|| bytes.into()) }
     }
 
     #[inline]
     fn from_parts(prefix: &[u8], suffix: &[u8]) -> Self {
-        let (mut head, length) = ([0; INLINE_BYTES + 1], prefix.len() + suffix.len());
-        if length > INLINE_BYTES {
-            return Self::from_long_bytes([prefix, suffix].concat().into());
+        if suffix.is_empty() {
+            return Self::from_bytes(prefix);
         }
-        head[..prefix.len()].copy_from_slice(prefix);
-        head[prefix.len()..length].copy_from_slice(suffix);
-        head[INLINE_BYTES] = length as u8;
-        Self { head, long_bytes: None }
-    }
-
-    fn from_long_bytes(bytes: Box<[u8]>) -> Self {
-        let mut head = [INLINE_BYTES as u8 + 1; INLINE_BYTES + 1];
-        head[..INLINE_BYTES].copy_from_slice(&bytes[..INLINE_BYTES]);
-        Self { head, long_bytes: Some(Arc::new(bytes)) }
+        let mut bytes = SmallVec::<[u8; 128]>::from_slice(prefix);
+        bytes.extend_from_slice(suffix);
+        Self::from_bytes(&bytes)
     }
 
     #[inline]
@@ -204,7 +194,7 @@ impl Key {
 
     #[inline]
     pub fn as_bytes(&self) -> &[u8] {
-        self.long_bytes.as_deref().map_or_else(|| &self.head[..self.head[INLINE_BYTES].into()], |bytes| bytes)
+        self.long_bytes.as_deref().unwrap_or_else(|| &self.head[..self.head[INLINE_BYTES].into()])
     }
 
     pub fn parse_fields(&self) -> Option<KeyFields<'_>> {

@@ -3,12 +3,10 @@
 //! Senders encode into one shared buffer, and one task writes all that has accumulated. The peer receives a
 //! prefix of the messages in the order of the `send` calls: a message that cannot be queued ends the connection.
 
-use std::future::poll_fn;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::task::Poll;
 use std::time::Duration;
 
 use logmerge_format::Versioned;
@@ -18,11 +16,11 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncWriteExt, ReadHalf, WriteHalf};
 use tokio::sync::Notify;
+use tokio_util::sync::CancellationToken;
 
 use crate::frame::{FrameDecoder, IDLE_BUFFER_BYTES, encode_frame};
 use crate::handshake::{SecureStream, TlsStream};
 use crate::messages::UnswitchedPeer;
-use crate::signal::{ReadSignal, Signal, SignaledReader};
 use crate::{MAX_FRAME_BYTES, RpcError};
 
 /// A peer that lets this much accumulate is not reading.
@@ -41,12 +39,13 @@ struct ChannelState {
     /// Why no more messages can be sent. Set while `queue` is locked.
     error: OnceLock<RpcError>,
     /// `queue` is no longer empty, or `error` is set.
-    writer_wakeup: Signal,
+    writer_wakeup: Notify,
     /// `queue` is below `BACKPRESSURE_BYTES` again, or `error` is set.
     capacity_available: Notify,
     /// Keeps senders with backpressure in FIFO order.
     backpressure_order: tokio::sync::Mutex<()>,
-    read_signal: Arc<ReadSignal>,
+    sending_stopped: CancellationToken,
+    receiving_stopped: CancellationToken,
     /// Writes of a whole chunk. Socket buffers are finite, so this stops rising if the peer stops reading.
     written_chunk_count: AtomicU64,
 }
@@ -59,8 +58,9 @@ impl ChannelState {
 
     fn stop_sending(&self, error: RpcError) -> RpcError {
         let error = self.record_error(&self.queue.lock(), error);
-        self.writer_wakeup.set();
+        self.writer_wakeup.notify_one();
         self.capacity_available.notify_waiters();
+        self.sending_stopped.cancel();
         error
     }
 
@@ -74,7 +74,7 @@ impl ChannelState {
 
     fn close(&self, error: RpcError) -> RpcError {
         let error = self.stop_sending(error);
-        self.read_signal.stop_reader();
+        self.receiving_stopped.cancel();
         error
     }
 }
@@ -101,10 +101,11 @@ pub(crate) fn create_channel<Tx, Rx>(
         queue: Mutex::default(),
         needs_wakeup: AtomicBool::new(true),
         error: OnceLock::new(),
-        writer_wakeup: Signal::default(),
+        writer_wakeup: Notify::new(),
         capacity_available: Notify::new(),
         backpressure_order: tokio::sync::Mutex::default(),
-        read_signal: Arc::default(),
+        sending_stopped: CancellationToken::new(),
+        receiving_stopped: CancellationToken::new(),
         written_chunk_count: AtomicU64::new(0),
     });
     let metrics = &environment.metrics;
@@ -119,8 +120,8 @@ pub(crate) fn create_channel<Tx, Rx>(
     (
         Sender { guard: Arc::new(SenderGuard(state.clone())), message_type: PhantomData },
         Receiver {
-            stream: SignaledReader::new(read_half, state.read_signal.clone()),
             state,
+            stream: read_half,
             decoder,
             batch_count,
             _unswitched_peer: unswitched_peer,
@@ -141,11 +142,7 @@ impl QueueWriter {
     async fn run(mut self, linger_timeout: Duration) {
         let state = self.state.clone();
         let linger = async {
-            poll_fn(|context| {
-                state.writer_wakeup.register_task(context);
-                if state.error.get().is_some() { Poll::Ready(()) } else { Poll::Pending }
-            })
-            .await;
+            state.sending_stopped.cancelled().await;
             tokio::time::sleep(linger_timeout).await;
         };
         tokio::select! {
@@ -173,7 +170,7 @@ impl QueueWriter {
             } else {
                 batch.shrink_to(IDLE_BUFFER_BYTES);
                 self.state.queue.lock().shrink_to(IDLE_BUFFER_BYTES);
-                poll_fn(|context| self.state.writer_wakeup.poll_take(context)).await;
+                self.state.writer_wakeup.notified().await;
             }
         }
     }
@@ -255,7 +252,7 @@ impl<T> Sender<T> {
 
     pub fn flush_deferred(&self) {
         if !self.guard.0.queue.lock().is_empty() {
-            self.guard.0.writer_wakeup.set();
+            self.guard.0.writer_wakeup.notify_one();
         }
     }
 
@@ -281,7 +278,7 @@ impl<T> Sender<T> {
         state.needs_wakeup.store(needs_wakeup && is_deferred, Ordering::Relaxed);
         drop(queue);
         if needs_wakeup && !is_deferred {
-            state.writer_wakeup.set();
+            state.writer_wakeup.notify_one();
         }
         result.map_err(|error| state.close(error))
     }
@@ -302,7 +299,7 @@ impl<T> Sender<T> {
 
 pub struct Receiver<T> {
     state: Arc<ChannelState>,
-    stream: SignaledReader<ReadHalf<Box<TlsStream>>>,
+    stream: ReadHalf<Box<TlsStream>>,
     decoder: FrameDecoder,
     batch_count: Counter,
     _unswitched_peer: Option<Arc<UnswitchedPeer>>,
@@ -317,20 +314,21 @@ impl<T: DeserializeOwned> Receiver<T> {
 
     /// Calls `report_progress` while a message has partly arrived. Cancel-safe.
     pub async fn receive_with_progress(&mut self, report_progress: impl FnMut()) -> Result<T, RpcError> {
-        if let Some(message) = self.try_receive()? {
-            return Ok(message);
-        }
         let read_count = self.decoder.get_read_count();
-        let result = self.decoder.read_message_with_progress(&mut self.stream, report_progress).await;
+        let message = self.decoder.read_message_with_progress(&mut self.stream, report_progress);
+        let result = self.state.receiving_stopped.run_until_cancelled(message).await;
         if self.decoder.get_read_count() != read_count {
             self.batch_count.inc();
         }
-        result.and_then(|message| self.state.accept_message(message)).map_err(|error| self.state.close(error))
+        result
+            .unwrap_or_else(|| Err(create_closed_error()))
+            .and_then(|message| self.state.accept_message(message))
+            .map_err(|error| self.state.close(error))
     }
 
     /// Returns a message that is already buffered, if there is one.
     pub fn try_receive(&mut self) -> Result<Option<T>, RpcError> {
-        let is_stopped = self.state.read_signal.is_stopped();
+        let is_stopped = self.state.receiving_stopped.is_cancelled();
         let result = if is_stopped { Err(create_closed_error()) } else { self.decoder.decode_message() };
         result
             .and_then(|message| message.map(|message| self.state.accept_message(message)).transpose())

@@ -21,7 +21,6 @@ mod rpc_client;
 mod rpc_server;
 mod server_addresses;
 mod server_client;
-mod signal;
 #[cfg(test)]
 mod tests;
 mod transport;
