@@ -96,7 +96,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [store-saturation](store-saturation.md) | The side with the evidence decides a timeout | Saturated stores make progress | Yes. Its two open cases are fixed |
 | [lost-blocks](lost-blocks.md) | Contain damage, and discard lost nodes on request | One bad sector or block no longer stops the cluster for good | Yes |
 | [transport](transport.md) | One buffer and writer task per connection; roles in certificates | Messages batch by themselves | Yes |
-| [task-pools](task-pools.md) | Connections run on one thread until it falls behind | Fewer context switches | Yes |
+| [task-pools](task-pools.md) | Connections run on one thread until it falls behind | 16 to 22% less CPU time in servers and stores | Yes |
 | [differing-settings](differing-settings.md) | Store each client's lease at its registration | Settings change in a rolling restart | Yes |
 | [format-version-2](format-version-2.md) | Commands only grow; a rotation replaces the authority | Version 1 opens whole; leaked credentials have a remedy | Yes |
 | [rolling-upgrades](rolling-upgrades.md) | Encode each value at the cluster's version, and raise that between two terms | Nodes of two versions work together; an addition is one attribute | Yes |

@@ -29,7 +29,7 @@ per file did not change. With the later changes to the lock table the first p99 
 | After a refusal, one record repeats both transactions | An early release takes effect when any later record applies |
 | The second transaction replaces no extent of the first | It would release a block that may never be published |
 | The second transaction is not empty | An empty one counts as committed at once |
-| Both are at most 1 MiB | A refusal writes the data blocks of both again |
+| Both are at most 1 MiB | A refusal writes the data blocks of both again. This rule and the one on extents were [later removed](drain-limit.md) |
 | An early release waits for the last record sent | Otherwise a report could restore a lock that an older transaction's release had already passed on |
 | A stream remembers which records it has refused | It used to infer that from a later applied number, which now also follows two successes |
 
