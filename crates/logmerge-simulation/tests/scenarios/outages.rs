@@ -66,6 +66,35 @@ fn commits_and_merges_continue_while_any_two_stores_are_down() {
     }
 }
 
+/// Without `is_simultaneous`, the last stores die during the change that replaces the first two.
+#[test]
+fn commits_resume_when_most_stores_are_replaced() {
+    for (store_count, dead_count, is_simultaneous) in
+        [(5, 3, true), (7, 4, true), (7, 4, false), (12, 7, true)]
+    {
+        let mut options = create_cluster_options(3, store_count);
+        options.settings.store_failure_timeout = LEASE * 3;
+        run_scenario(options, async move |Simulation { cluster, .. }| {
+            sleep(LEASE).await;
+            let witnesses = list_witnesses(cluster).await;
+            let other_stores =
+                (0..store_count).rev().map(NodeId::Store).filter(|node| !witnesses.contains(node));
+            let nodes = Vec::from_iter(witnesses[..2].iter().copied().chain(other_stores).take(dead_count));
+            let (first_nodes, last_nodes) = nodes.split_at(if is_simultaneous { dead_count } else { 2 });
+            stop_nodes(cluster, first_nodes, true).await;
+            while !is_simultaneous && list_witnesses(cluster).await.len() == witnesses.len() {
+                sleep(LEASE / 1000).await;
+            }
+            stop_nodes(cluster, last_nodes, true).await;
+            sleep(LEASE * 5).await;
+            let client = connect_client(cluster).await;
+            timeout(LEASE * 2, commit_files(&client, 0..1, FILE_BYTES)).await.expect("commit");
+            assert_files_intact(&connect_client(cluster).await, 0..1, FILE_BYTES).await;
+            start_nodes(cluster, &nodes).await;
+        });
+    }
+}
+
 #[test]
 fn dead_witness_of_an_idle_cluster_is_replaced() {
     run_scenario(create_cluster_options(3, 5), async |Simulation { cluster, .. }| {
