@@ -14,7 +14,7 @@ use std::time::Duration;
 use logmerge_format::*;
 use logmerge_raft::StateMachine;
 use logmerge_rpc::messages::{CommitOutcome, CommitRecord, SegmentWrite};
-use logmerge_state::{ClusterState, Command, Output, StoreSpec, Writer};
+use logmerge_state::{ClusterState, Command, CutLimit, Limits, Output, StoreSpec, Writer};
 use rand::prelude::*;
 use rustix::time::{ClockId, clock_gettime};
 
@@ -243,6 +243,8 @@ fn main() {
         failure_domain: None,
     });
     apply_command(&mut state, Command::plan_initial_map(stores.collect()));
+    let limits = Limits { cut_limit: CutLimit::Bytes(u64::MAX), ..Limits::default() };
+    apply_command(&mut state, Command::SetLimits(limits));
     for _ in 0..CLIENT_COUNT {
         apply_command(&mut state, Command::RegisterClient { name: String::new(), lease: Duration::ZERO });
     }
