@@ -88,7 +88,8 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [leader-step-down](leader-step-down.md) | Step down only if another voter reaches more stores | Stopped stores cause no election | Yes |
 | [tunnels](tunnels.md) | Any server forwards a client's connections to any other | A partly partitioned client continues after 2 s, without a fence or a failover | Yes |
 | [credential-rotation](credential-rotation.md) | Keep the old credentials in memory until every connected node has switched | A late mount keeps its locks; a leak needs `--force` | Yes |
-| [shard-servers](shard-servers.md) | Servers without a vote, fed through a two-level tree | Lock capacity grows without more voters | Yes |
+| [shard-servers](shard-servers.md) | Servers without a vote, fed through a two-level tree | Lock capacity grows without more voters | Yes, without the tree |
+| [shard-feed](shard-feed.md) | A shard server gets only its own rows, voters index on another thread, and cached items follow a move | With 16 shard servers, 410 to 140 B of the leader's output and 55 to 3.5 µs of apply time for each file | Yes |
 | [store-layout](store-layout.md) | A log of zones with compaction | One sequential write and one sync per commit | Yes |
 | [store-repair](store-repair.md) | Switch writers at once, and keep the old store readable | Stores are added, drained and replaced online | Yes |
 | [two-dead-stores](two-dead-stores.md) | Writers skip unwritable groups; half of the stores can stand in for the witnesses, and replace them | From 23 s, or 10 min, below half of the rate to 0 to 1 s | Yes |

@@ -56,4 +56,4 @@ Steal time was under 1 s in each. The prototype gave 27.7 and 45 ms for the firs
 | 6 | 47.2 / 84.4 | 31.9 |
 
 So the emulation agrees with the prototype when the leader has the locks. A release takes effect only when its host has applied the commit, and a shard server gets the log later than the leader.
-That is the probable cause, but it was not traced, and 17 ms is more than one further hop explains.
+That is the probable cause, but it was not traced, and 17 ms is more than one further hop explains. It was [traced later](shard-feed.md#the-first-lookup).
