@@ -46,7 +46,7 @@ impl Counts {
     fn get_likelihood(&self, event: Event) -> Likelihood {
         match self.event_counts[event as usize] * 16 / self.miss_count {
             0 => Likelihood::Low,
-            1..13 => Likelihood::Medium,
+            1..11 => Likelihood::Medium,
             _ => Likelihood::High,
         }
     }
@@ -67,7 +67,6 @@ impl Counts {
             children: predict_mode(Event::ChildUse, Event::ChildChange, 4),
             is_recursive: is_frequent(Event::Listing, 2),
             lists_children: is_frequent(Event::ChildListing, 4),
-            is_default: false,
         }
     }
 }
@@ -145,7 +144,7 @@ mod tests {
             table.count_miss(context);
             table.count_event(context, Event::Change);
         }
-        for (miss_count, expected) in [(0, Likelihood::High), (8, Likelihood::Medium), (80, Likelihood::Low)]
+        for (miss_count, expected) in [(0, Likelihood::High), (12, Likelihood::Medium), (80, Likelihood::Low)]
         {
             (0..miss_count).for_each(|_| _ = table.count_miss(context));
             assert_eq!(table.predict_footprint(context).unwrap().change, expected);

@@ -289,8 +289,7 @@ impl MissHistory {
             shape,
             is_repeated: self.watch_inode(&mut history.watches, directory).is_listed,
         };
-        let default =
-            Footprint { siblings: Some(LockMode::Shared), is_default: true, ..Footprint::default() };
+        let default = Footprint { siblings: Some(LockMode::Shared), ..Footprint::default() };
         let footprint = history.footprints.predict_footprint(context).unwrap_or(default);
         let prefetch =
             Prefetch { absent: None, present: Some(Footprint { is_recursive: true, ..footprint }) };
@@ -397,11 +396,14 @@ impl MissHistory {
                 true => [Event::ChildUse, Event::ChildChange],
                 false => [Event::SiblingUse, Event::SiblingChange],
             };
+            // A `stat` of a directory often precedes a change in it.
+            let follows_stat = is_change
+                && miss.name.as_ref().is_some_and(|key| key.kind() == Some(KeyKind::DirectoryTime));
             select_events([
                 (Event::Change, is_missed_name && is_change),
                 (Event::NameChange, is_missed_name && is_change),
-                (use_event, is_used),
-                (change_event, is_used && change_count >= observer.min_change_count),
+                (use_event, is_used || follows_stat),
+                (change_event, is_used && change_count >= observer.min_change_count || follows_stat),
             ])
         });
         if let Some(watch) = resolved_miss_number.and(history.watches.get_mut(&directory)) {

@@ -71,6 +71,10 @@ impl PrefetchSource for OfferBuilder<'_> {
     fn list_entries(&mut self, directory: InodeNumber, limit: usize) -> Vec<(Key, EntryValue)> {
         self.view.list_cached_entries(directory, &KeyRange::for_directory(directory), limit)
     }
+
+    fn has_other_users(&mut self, directory: InodeNumber) -> bool {
+        !self.view.locks.held().is_held(&KeyRange::for_attributes(directory), LockMode::Exclusive)
+    }
 }
 
 impl OfferBuilder<'_> {

@@ -78,7 +78,6 @@ impl RandomPredictor {
             children: self.choose_value(&modes),
             is_recursive: self.choose_bool(),
             lists_children: self.choose_bool(),
-            is_default: self.choose_bool(),
         })
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 
-use crate::harness::Harness;
+use crate::harness::{CLIENT_COUNT, Harness};
 use crate::mount::Mount;
 
 const REPETITION_COUNT: usize = 24;
@@ -132,6 +132,33 @@ async fn lister_of_a_busy_directory_keeps_no_lock_that_writers_need() {
         lister.get_attributes("shared").await;
         assert_eq!(lister.list_directory("shared").await, paths);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lister_of_an_ancestor_keeps_no_lock_that_writers_need() {
+    let harness = &Harness::start(["top/results/shared".to_owned()]).await;
+    harness.get_mount(1).write_file("top/results/shared/first", 100).await;
+    harness.get_mount(1).file_system.commit().await.unwrap();
+    let lister = Mount::connect(&harness.cluster).await;
+    assert_eq!(lister.list_directory("top").await, ["top/results"]);
+    harness.get_mount(1).remove_entry("top/results/shared/first", false).await;
+    harness.get_mount(2).write_file("top/results/shared/second", 100).await;
+    assert_eq!(lister.read_counter("client_revocations"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_of_a_large_directory_takes_only_its_files() {
+    let harness = &Harness::start([]).await;
+    let follow_writer = async |client_index, _| {
+        for index in (0..400).filter(|_| client_index == 0) {
+            let path = format!("node-0/work/{:x}.bam", index * 7919 % 1000);
+            harness.time_call("create", harness.get_mount(0).write_file(&path, 1000)).await;
+            harness.time_call("first_lookup", harness.get_mount(1).check_file(&path, 1000)).await;
+        }
+    };
+    let costs =
+        harness.measure_units("follower", 1, Duration::ZERO, 400 / *CLIENT_COUNT as u64, follow_writer).await;
+    costs.assert_at_most(&[("client_lock_requests", 1.2)]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,7 +30,7 @@ const COUNTER_NAMES: [&str; 10] = [
     "client_commit_retries",
 ];
 
-fn read_variable(name: &str, default: usize) -> usize {
+pub fn read_variable(name: &str, default: usize) -> usize {
     std::env::var(name).map_or(default, |value| value.parse().expect(name))
 }
 

@@ -9,6 +9,7 @@ mod hand_offs;
 mod harness;
 mod mount;
 mod system_calls;
+mod traces;
 mod trees;
 mod workflows;
 

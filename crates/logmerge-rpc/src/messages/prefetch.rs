@@ -2,7 +2,10 @@
 //!
 //! 1. A name moves with its inode. For a directory that is only its attributes, which are all that a path walk reads.
 //! 2. The other names of the directory, or the names below it, move if the [`Footprint`] has them.
-//! 3. A small directory moves with the names of its few subdirectories, through one of which a path walk continues.
+//! 3. A small directory moves with the names of its few subdirectories, through one of which a path walk continues. So does a
+//!    directory's only file.
+//! 4. A reader's recursion stops at a directory that further clients use. Otherwise one listing of the root would take locks that
+//!    all their writes need.
 //!
 //! Only available locks move, so nothing here affects correctness.
 
@@ -42,8 +45,6 @@ pub struct Footprint {
     pub is_recursive: bool,
     /// The same for the children.
     pub lists_children: bool,
-    /// The client has no history of such a miss.
-    pub is_default: bool,
 }
 
 /// The footprints for a required name that turns out to be absent or present. `None` if the client has no history of that
@@ -67,6 +68,9 @@ pub trait PrefetchSource {
 
     /// The first `limit` known entries of `directory`.
     fn list_entries(&mut self, directory: InodeNumber, limit: usize) -> Vec<(Key, EntryValue)>;
+
+    /// Whether further clients may be working below `directory`.
+    fn has_other_users(&mut self, directory: InodeNumber) -> bool;
 }
 
 impl Footprint {
@@ -131,6 +135,11 @@ impl Footprint {
             if entry.is_directory() && !self.is_recursive {
                 source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
                 take_subdirectories(source, child, 1);
+            } else if entry.is_directory()
+                && mode == LockMode::Shared
+                && source.has_other_users(child)
+            {
+                source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
             } else {
                 entries.extend(source.take_range(&KeyRange::for_inodes(child, child), mode));
             }
@@ -145,11 +154,12 @@ fn take_subdirectories(source: &mut impl PrefetchSource, directory: InodeNumber,
         let Some(&directory) = directories.get(index) else { return };
         let mut entries = source.list_entries(directory, max_entry_count + 1);
         let is_small = entries.len() <= max_entry_count;
-        entries.retain(|(_, entry)| is_small && entry.is_directory());
+        let takes_file = entries.len() == 1 && max_entry_count > 1;
+        entries.retain(|(_, entry)| is_small && (entry.is_directory() || takes_file));
         for (name, _) in entries.iter().filter(|_| entries.len() <= MAX_WALKED_SUBDIRECTORIES) {
             for entry in source.take_range(&KeyRange::for_key(name.clone()), LockMode::Shared) {
                 source.take_range(&get_child_range(&entry, LockMode::Shared), LockMode::Shared);
-                directories.push(InodeNumber(entry.inode));
+                directories.extend(entry.is_directory().then_some(InodeNumber(entry.inode)));
             }
         }
     }

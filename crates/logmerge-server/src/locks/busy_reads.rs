@@ -9,12 +9,19 @@
 
 use std::sync::Arc;
 
-use logmerge_format::{ClientId, KeyKind};
+use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, LockSpec, Prefetch};
 
 use super::evaluation::{Evaluation, get_time_directory};
 use super::partition::PendingRevocation;
 use super::queue::{PendingRequest, Waiter};
+
+/// Extends the first names of a directory over its time, which a `stat` may have locked before the directory was known to be busy.
+fn include_directory_time(names: &KeyRange) -> KeyRange {
+    let time = names.start.parse_fields().map(|fields| KeyRange::for_kind(fields.inode, KeyKind::DirectoryTime));
+    let start = time.filter(|time| time.end == names.start).map_or(names.start.clone(), |time| time.start);
+    KeyRange::new(start, names.end.clone())
+}
 
 impl Evaluation<'_> {
     /// Call it once for each request, before its first evaluation.
@@ -27,11 +34,9 @@ impl Evaluation<'_> {
             let is_time = is_single_lock && get_time_directory(lock).is_some();
             let is_listing = lock.required.start.kind() == Some(KeyKind::DirectoryEntry)
                 && !lock.required.is_single_name();
-            let footprint = lock.prefetch.select_footprint(true);
-            let uses_files = is_listing && footprint.siblings.is_some() && !footprint.is_default;
-            if (is_time || is_listing) && self.record_read(client_id, lock) && !uses_files {
+            if (is_time || is_listing) && self.record_read(client_id, lock) {
                 (lock.desired, lock.prefetch) = (lock.required.clone(), Prefetch::default());
-                request.transient_ranges.extend(is_listing.then(|| lock.required.clone()));
+                request.transient_ranges.extend(is_listing.then(|| include_directory_time(&lock.required)));
                 request.is_unlocked_read = is_time;
             }
         }

@@ -21,6 +21,8 @@ use super::table::LockTable;
 
 /// The first this many grants of released items are loans.
 const MAX_LOAN_COUNT: u8 = 8;
+/// A reader's recursion stops at a directory whose attributes this many other clients hold.
+const SHARED_TREE_USER_COUNT: usize = 3;
 
 pub(super) struct GrantBuilder<'a, 'b> {
     table: &'a LockTable,
@@ -311,6 +313,7 @@ impl PrefetchSource for GrantBuilder<'_, '_> {
             let Some(partition) = self.partitions.try_add_range(range) else { break };
             let policy = partition.get_policy(self.stream.client_id);
             if policy.holders.is_held(policy.client_id, range, mode)
+                || mode == LockMode::Shared && policy.is_popular_directory(range)
                 || !policy.permits_range(range, self.is_recursive)
                     && self.sibling_range.as_ref() != Some(range)
             {
@@ -330,6 +333,13 @@ impl PrefetchSource for GrantBuilder<'_, '_> {
         let entries = partition.map(|partition| partition.item_cache.list_entries(directory, limit));
         // A guess among several entries must come back.
         entries.filter(|entries| self.grant.is_loan || entries.len() == 1).unwrap_or_default()
+    }
+
+    fn has_other_users(&mut self, directory: InodeNumber) -> bool {
+        let partition = self.partitions.try_add_range(&KeyRange::for_attributes(directory));
+        partition.is_some_and(|partition| {
+            partition.get_policy(self.stream.client_id).has_users(directory, SHARED_TREE_USER_COUNT)
+        })
     }
 }
 

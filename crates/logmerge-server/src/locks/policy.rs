@@ -1,6 +1,6 @@
 //! How much a grant gives beyond the required range and mode. No choice made here affects correctness.
 
-use logmerge_format::{ClientId, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{ClientId, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{Footprint, Likelihood, LockMode, LockSpec};
 use smallvec::SmallVec;
 
@@ -17,6 +17,8 @@ const MAX_EXAMINED_RANGES: usize = 64;
 const MAX_REGION_RANGES: usize = 1024;
 /// The holders of a range that has more than this many offer no transfers.
 pub(super) const MAX_TRANSFERRING_HOLDERS: usize = 8;
+/// A directory is popular if this many other clients hold its attributes.
+const POPULAR_DIRECTORY_USER_COUNT: usize = 6;
 const REGION_INODE_COUNTS: [u64; 4] = [1 << 6, 1 << 10, 1 << 13, 1 << 16];
 
 pub(super) struct GrantPolicy<'a> {
@@ -157,6 +159,22 @@ impl GrantPolicy<'_> {
             !is_shared
                 || range.is_single_name()
                 || !range.overlaps(&KeyRange::for_kind(inode, KeyKind::DirectoryEntry))
+        })
+    }
+
+    /// Whether `range` is a whole directory that many clients use and several write. A reader gets that only on request.
+    pub fn is_popular_directory(&self, range: &KeyRange) -> bool {
+        range.start.parse_fields().is_some_and(|KeyFields { inode, .. }| {
+            *range == KeyRange::for_directory(inode)
+                && self.contention.has_several_writers(inode)
+                && self.has_users(inode, POPULAR_DIRECTORY_USER_COUNT)
+        })
+    }
+
+    /// Whether at least `user_count` other clients hold the attributes of `directory`.
+    pub fn has_users(&self, directory: InodeNumber, user_count: usize) -> bool {
+        self.holders.iter_overlapping(&KeyRange::for_attributes(directory)).any(|(_, holders)| {
+            holders.iter_conflicts(self.client_id, LockMode::Exclusive).nth(user_count - 1).is_some()
         })
     }
 

@@ -54,7 +54,7 @@ pub(super) struct PendingRequest {
     pub has_revoked: bool,
     /// A request waits for at most one query of a directory's writers.
     pub has_joined_writer_query: bool,
-    /// The required ranges that the grant revokes again. `busy_reads.rs` describes this field and the next two.
+    /// The ranges that the grant revokes again. `busy_reads.rs` describes this field and the next two.
     pub transient_ranges: Vec<KeyRange>,
     /// The request reads the time of a busy directory.
     pub is_unlocked_read: bool,
