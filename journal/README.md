@@ -18,6 +18,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [lock-messages](lock-messages.md) | A directory's attributes move with its name | A tenth fewer messages; a quarter was expected | Yes |
 | [name-prefixes](name-prefixes.md) | Lock names with a common prefix as one range | 0.96 to 0.02 messages per create | Yes |
 | [hand-off](hand-off.md) | An item cache at the shard, and learned footprints | Simulated workflows 1.2 to 3.9x faster; far less on one real host | Yes. Idle commits were deleted |
+| [lock-policy](lock-policy.md) | Time slices; reads of a busy directory keep no lock | Many appends for each hand-off; a silent lister stops no writer; the traces gained little | Yes |
 | [forwarded-appends](forwarded-appends.md) | One client commits the others' appends, with receipts | Over 20,000 appends/s on 600 simulated clients | No: it [lost data](bugs/locks-delegate-reads-stale-log.md) |
 | [listing-snapshots](listing-snapshots.md) | Lock once for each stream, then read committed views | A listing no longer stops the writers | Yes |
 | [leader-capacity](leader-capacity.md) | Own threads for Raft, applying and locks | No more elections under load; little more capacity | Partly. Locks left that thread |

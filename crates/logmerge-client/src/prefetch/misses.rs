@@ -397,8 +397,8 @@ impl MissHistory {
                 false => [Event::SiblingUse, Event::SiblingChange],
             };
             // A `stat` of a directory often precedes a change in it.
-            let follows_stat = is_change
-                && miss.name.as_ref().is_some_and(|key| key.kind() == Some(KeyKind::DirectoryTime));
+            let follows_stat =
+                is_change && miss.name.as_ref().is_some_and(|key| key.kind() == Some(KeyKind::DirectoryTime));
             select_events([
                 (Event::Change, is_missed_name && is_change),
                 (Event::NameChange, is_missed_name && is_change),

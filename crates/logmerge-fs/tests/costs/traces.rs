@@ -199,5 +199,5 @@ async fn snakemake_trace_stays_within_its_costs() {
 
 #[tokio::test(start_paused = true)]
 async fn toil_trace_stays_within_its_costs() {
-    replay_trace("toil", 488, [0.55, 1850.0, 80.0]).await;
+    replay_trace("toil", 488, [0.5, 1750.0, 80.0]).await;
 }

@@ -135,10 +135,7 @@ impl Footprint {
             if entry.is_directory() && !self.is_recursive {
                 source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
                 take_subdirectories(source, child, 1);
-            } else if entry.is_directory()
-                && mode == LockMode::Shared
-                && source.has_other_users(child)
-            {
+            } else if entry.is_directory() && mode == LockMode::Shared && source.has_other_users(child) {
                 source.take_range(&KeyRange::for_attributes(child), LockMode::Shared);
             } else {
                 entries.extend(source.take_range(&KeyRange::for_inodes(child, child), mode));

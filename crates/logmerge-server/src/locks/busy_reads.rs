@@ -18,7 +18,8 @@ use super::queue::{PendingRequest, Waiter};
 
 /// Extends the first names of a directory over its time, which a `stat` may have locked before the directory was known to be busy.
 fn include_directory_time(names: &KeyRange) -> KeyRange {
-    let time = names.start.parse_fields().map(|fields| KeyRange::for_kind(fields.inode, KeyKind::DirectoryTime));
+    let time =
+        names.start.parse_fields().map(|fields| KeyRange::for_kind(fields.inode, KeyKind::DirectoryTime));
     let start = time.filter(|time| time.end == names.start).map_or(names.start.clone(), |time| time.start);
     KeyRange::new(start, names.end.clone())
 }
