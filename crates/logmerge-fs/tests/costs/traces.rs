@@ -14,7 +14,7 @@ use crate::mount::Mount;
 enum Descriptor {
     /// Has the file position.
     File(File, u64),
-    Directory(Directory),
+    Directory(Box<Directory>),
 }
 
 /// The last component of a path.
@@ -52,7 +52,7 @@ async fn open_position(mount: &Mount, position: Position, flags: &str) -> Result
     let file_system = &mount.file_system;
     let file = match position.inode {
         Ok((inode, FileType::Directory)) => {
-            return Ok(Descriptor::Directory(file_system.open_directory(inode).await?));
+            return Ok(Descriptor::Directory(file_system.open_directory(inode).await?.into()));
         }
         Ok((inode, _)) => {
             let file = file_system.open(inode).await?;

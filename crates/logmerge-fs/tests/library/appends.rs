@@ -33,6 +33,8 @@ async fn each_append_is_applied_once_while_lock_holders_fail() {
                     (Ok(offset), Ok(_)) => synced_records.borrow_mut().push((offset as usize, record)),
                     _ => {
                         assert!(client.fence_count() > 0, "an append failed without a fence (seed={seed})");
+                        // Another client may have taken the offset that a lost append had returned.
+                        client.resume();
                         file = client.open_path("log").await.unwrap();
                     }
                 }
