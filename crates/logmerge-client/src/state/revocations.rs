@@ -103,18 +103,26 @@ impl State {
             self.signals.state_changed.notify_waiters();
             return Some(RevocationPhase::InvalidatingPages);
         }
-        let needs_commit = !pending.is_transient && self.get_lock_view().needs_commit(required, retained);
+        if pending.is_transient {
+            // An early release can have left a shared lock on changes whose commit has not finished.
+            let view = self.get_lock_view();
+            let needs_commit = self.iter_shared_parts(required).any(|part| view.needs_commit(&part, None));
+            return needs_commit.then_some(RevocationPhase::AwaitingCommit);
+        }
+        let needs_commit = self.get_lock_view().needs_commit(required, retained);
         if needs_commit && self.items.has_open_changes(required) {
             self.request_commit();
         }
         needs_commit.then_some(RevocationPhase::AwaitingCommit)
     }
 
+    fn iter_shared_parts<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
+        self.locks.held().iter_held(range).filter(|(_, mode)| *mode == LockMode::Shared).map(|(part, _)| part)
+    }
+
     fn answer_transient_revocation(&mut self, pending: &PendingRevocation) {
         let Revocation { revocation_id, ref required, .. } = pending.revocation;
-        let held = self.locks.held().iter_held(required);
-        let ranges =
-            held.filter(|(_, mode)| *mode == LockMode::Shared).map(|(range, _)| (range, None)).collect();
+        let ranges = self.iter_shared_parts(required).map(|part| (part, None)).collect();
         let release = Release { revocation_id: Some(revocation_id), ranges, ..Release::default() };
         self.release_locks(Some(pending.shard_id), release);
     }
