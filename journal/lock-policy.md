@@ -35,6 +35,8 @@ The figures are from `scripts/measure-faults --faults client-cut-off --mounts 8 
 | No such exception; recursion stops at trees in use; no unrequested locks on a popular directory | 0 | 3.2 |
 | That revocation includes the directory's time | 0 | 0.08 |
 
+In those runs the script let the client's packets through after about 5 s, which shortened the stalls. With that corrected, the first row stalled for 11 s, and the last had no call over 0.04 s.
+
 The first row failed because the lister had also listed the root. That prefetched 256 inodes breadth first, among them whole shared directories, and taught it that it uses what it lists.
 
 Revoking the lister's own names too forced a commit, and took the message queues from 31 to 35 ms a task. They now take 33. Treating all prefetch in a popular directory as unrequested cost Toil 14% more requests.
@@ -47,7 +49,7 @@ The other hand-offs already took one request after a few repetitions, and `hand_
 
 ## Traces
 
-Through mounts, 5 to 12% of the traces' calls request a lock, and 0.4 to 1.3% force a commit. The cost tests now replay them. These are the changes in lock requests, with four or eight engines at once.
+Through mounts, 5 to 12% of the traces' calls request a lock, and 0.4 to 1.3% force a commit. The cost tests now replay them. These are the changes in lock requests, with four to eight engines at once.
 
 | Rule | cwltool | Snakemake | Toil | Decision |
 |---|---|---|---|---|
@@ -59,7 +61,7 @@ Through mounts, 5 to 12% of the traces' calls request a lock, and 0.4 to 1.3% fo
 | Name by name only after eight changes of writer | 0 | -12% | 0 | No: `pipeline` had 10% more revocations, and two cost tests failed |
 | The shard repeats rule 3 for every walker | 0 | 0 | 0 | No |
 
-Fifteen existing rules were also turned off one at a time. Each made a cost test or a trace worse, so none was removed. The rule that a busy writer offers a large directory only once seemed useless until a test had a follower of such a directory: 1.08 requests a file, against 2.
+Seventeen existing rules were also turned off one at a time. Each made a cost test or a trace worse, so none was removed. The rule that a busy writer offers a large directory only once seemed useless until a test had a follower of such a directory: 1.08 requests a file, against 2.
 
 What remains is about one request for each directory that a job touches. Each job runs on a node that has seen few others, so little is learned. Removals of a chain of directories are a quarter to a third of
 the requests of Toil and cwltool, one for each level. The forced commits did not change, and neither did `churn`: each remote read of a new file needs one.
