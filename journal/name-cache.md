@@ -22,6 +22,37 @@ With a TTL of 0, a file of `private` took 53 to 57 FUSE requests, of which 6 did
 | Replays | A cached name, inode or time counts as an answer until its record ends | Omitting directory times: `stat` can show them without a request |
 | Over 131,072 directories | Drop the unused dentries | Evicting from the mount's table, which made those uses permanent and the locations unknown |
 
+## Measurements
+
+FUSE requests, with the dev profile on Linux 7.3. The host was loaded, so no time is given. The tree has 210 directories and 2,000 files.
+
+| | Before | After |
+|---|---|---|
+| A file of `private`: 4 mounts, 25 s, an ordinary user below root's directories | 53 to 57 | 13.8 |
+| The same in the first 6 s of a new tree, whose ancestors count as changing for 4 s | | 17.5 |
+| Create, write, rename and unlink by absolute path at depth five: root; an ordinary user | | 12; 16 |
+| A file of `churn`; of `pipeline`, in the first 6 s | | 21; 30 to 32 |
+| `ls -lR` on another mount | 62,500 | 13,900 |
+| `du` | 11,800 | 5,400 |
+| `git status` | 17,800 | 5,300 |
+| A warm import of eight modules of Python's library | 9,700 | 2,400 |
+| `chown -R` after two other mounts have visited; its requests that had to wait | 13,800; 2,448 | 7,700; 483 |
+
+One expiry stalled in 17,600 files of `churn` and `pipeline` on four mounts. `chown -R` gains from two changes: a user prunes the directory instead of refreshing it, which forced a commit, and the
+caller's next request confirms a SETATTR without a probe of `/proc`.
+
+Each of these omissions fails a test on real mounts:
+
+| Omitted | Test |
+|---|---|
+| The invalidation at a release, or before a local change; the GETATTR's wait for an expiry | `names/late-reply-starts-ttl`, in 3 of 3 rounds |
+| The timer's signal | `getattr_reply_that_is_delayed_past_a_fence_starts_no_ttl` |
+| The restart for a cached directory under a new name | `renames_of_a_cached_source_to_one_target_have_one_winner` |
+| The restart for a file | `file_is_found_under_its_new_name_directly_after_a_lookup_of_its_old_one` |
+| Cached answers in a replay | `clients/replay-ignores-cached-name` |
+
+Two omissions fail only the model: the wait for confirmations before an expiry, and the release of a locally changed name at a downgrade. The scenario has cases for both, which passed without them on that kernel.
+
 ## Failures on the way
 
 - A removed directory became a bad inode. Its `rmdir` no longer sent a LOOKUP, so the refresh of its mode came afterward, and that lookup returned the next generation.
@@ -34,4 +65,6 @@ With a TTL of 0, a file of `private` took 53 to 57 FUSE requests, of which 6 did
   a directory would send a GETXATTR for each.
 - The kernel never caches the ACL of the mount's root, so such a user's absolute path takes one more request.
 - A directory that other nodes are changing takes a GETATTR and a read of the caller's stack for each walk.
+- After a remote `chown -R`, each file's first lookup starts a thread for its permission refresh: `du` took 7 s, as before.
+- The adapter and `logmerge-fuse` grew by about 1,000 lines. Little could be deleted, since a retry and a changing directory still run without TTLs.
 - Files have no entry TTL. A file can have several dentries, and its LOOKUP is what detects two winners of a rename, pins a FIFO and tells a removal which inode the kernel found.

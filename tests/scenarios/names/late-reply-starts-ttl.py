@@ -21,7 +21,7 @@ from fixture.processes import require, start_child, switch_user, wait_until
 from fixture.scheduling import occupy_core, reserve_core
 
 ROUND_COUNT = 3
-STALL_SECONDS = 0.06
+STALL_SECONDS = 0.15
 # Far below the TTL, during which the mount has to answer.
 REPLY_SECONDS = 0.005
 USER_ID = 7001
@@ -98,7 +98,17 @@ def build_attribute_case(change: Callable[[Round], object]) -> Case:
 
 
 def build_revalidation_case(change: Callable[[Round], object]) -> Case:
-    return Case("mount-0", cache_parent, lambda state: is_resolved(state, "old"), change, is_old_name_absent)
+    def change_and_expire(state: Round) -> None:
+        change(state)
+        cache_parent(state)
+
+    return Case(
+        "mount-0",
+        cache_parent,
+        lambda state: is_resolved(state, "old"),
+        change_and_expire,
+        is_old_name_absent,
+    )
 
 
 CASES = {
@@ -158,8 +168,8 @@ def run_round(cluster: LocalCluster, core: int, case: Case, state: Round) -> boo
         step()
         time.sleep(REPLY_SECONDS)
     case.change(state)
-    # An early check of the attributes would make the kernel discard the late reply.
-    is_current = case.is_current is not is_old_name_absent or case.is_current(state)
+    # After a late LOOKUP or GETATTR, an early check would unhash the dentry or make the kernel discard the reply.
+    is_current = case.stopped_node == "mount-0" or case.is_current(state)
     wait_for_victim()
     is_current &= case.is_current(state)
     wait_for_stall()
