@@ -123,7 +123,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [audit-cluster](audit-cluster.md) | Audit witness changes, group splits and the shard feed under faults | Found no loss; commits never resumed after the loss of most stores | Current |
 | [review-of-changed-tests](review-of-changed-tests.md) | A model checks the tests and promises that 0.4.0 changed | The replay had blinded 16 tests; five known issues were missing | Current |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
-| [manual](manual.md) | Split the manual by reader | Holds the thresholds and definitions that only maintainers need | Yes |
+| [manual](manual.md) | Split the manual by reader | The details that it dropped, as of 0.2.0 | Yes |
 
 ## Measurements
 
