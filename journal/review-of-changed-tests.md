@@ -58,3 +58,44 @@ P1 to P5 are unchanged, and P6 is stronger.
 
 Before it saw any code, the reviewer read the manual as a new user. It could not tell whether calls wait during a fence, how much work is at stake, whether one user's conflict drops other users' changes,
 how a user recognizes a refusal, or whether a refusal protects an input from other nodes. "After a fence" now answers each. The changelog had not mentioned the replay.
+
+## Second review: the changes since 5d7a3f18
+
+Another model, which wrote none of these changes, read the diff of every existing test, fixture, model and simulator check. It ran none of them. No scenario was deleted, and none became an expected failure.
+
+### Weaker
+
+| Test | Difference | Remedy |
+|---|---|---|
+| `connection_is_aborted_although_a_device_stays_open` | A dead mount's root may answer `stat` for 120 s. It had to fail at once, and the TTL is 0.5 s | Wait for 1 s only |
+| The stored clusters of formats 1 to 3 | They finalize before they merge, so no migrated backlog is merged at version 4, as in each real upgrade | Finalize after the merge |
+| `slow_follower_loses_its_subscribers_before_they_count_as_slow` | It no longer requires the delayed server to become `SLOW`. `slow_host_loses_its_shards_and_gets_some_back` requires only an unhealthy cluster and a move | Assert the condition, for a follower and a shard server |
+| `each_append_is_applied_once_while_lock_holders_fail` | It resumes after a refusal for any reason. Its checks of the records are unchanged | Accept only `LostOperation` |
+| `faults run`, and the benchmark test that loses two hosts. **Neither is in the diff** | They kill only the mount process, whose watchdog now reports the exit. So no dead mount keeps its locks there. Pauses and partitions still test a silent holder | Kill the watchdog too |
+| The cost tests of appends | The longest append may take 26 ms for each client, not 18. The limits on commits and on the mean fell 10 and at least 18 times | None: it is the price of the time slice |
+| `pages/full-file-system-refuses-rm` | `rm` needs `logmerge resume` first, and then has one attempt instead of 80 s | None: the changelog lists that as a breaking change |
+| The simulator's final comparison | A shard server is compared by its own rows and counters, not by a whole state. That now also runs throughout each seed | None: it has no other state |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| `idle_client_sends_nothing_to_the_shards` | 30 batches instead of 26 is still an equality. The four are version reports, and the count of renewals is unchanged |
+| `diagnosis.rs` | One unwritable group no longer blocks commits. Both sides of the new threshold are asserted |
+| The tests of slow stores and of credit, in `slow_stores.rs`, `deadlines.rs`, `health.rs` and `progress.rs` | A warm-up restores the large transaction that they need. Faults, limits and assertions are unchanged |
+| The tests that kill the watchdog too | That keeps their silent holder. `clients/killed-mount-keeps-locks` tests the report. The simulator has both cases |
+| Four tests of `replays.rs` | An added remote read keeps the replay from being unseen, so they assert the same refusals |
+| `recovery_outlasts_the_lease_of_an_unknown_client` | A partition replaces the wrong addresses, which a client now corrects |
+| The leader's feed to 16 shard servers, not 14; the deleted tests of the feed's tree and of permanent uses | Those mechanisms are gone. The count is still an equality |
+| The digest tests, and the restart model for three servers | The same outcomes, steps and number of faults |
+| `failed_writebacks.rs`, `pages/input-removed-after-full-writeback`, `operator/nameless-file-keeps-cluster-degraded` | Stricter: they check further calls. Seven expected failures must now pass |
+
+New kinds of fault change what a simulator seed draws with over three stores or servers. The number of seeds is unchanged.
+
+### What the manual left unclear
+
+From the README and `docs/using` alone, the reviewer could say what a fence costs: others wait 11 s, the node's calls wait, and a conflict can lose 2 s of all its users' changes.
+A user runs `logmerge status MOUNT_POINT`, stops the jobs, checks their outputs and resumes. An operator takes the node out of the scheduler first.
+
+It could not parse "both changed what they had read and looked at what they had written". "After a fence" did not say that a fence takes the locks, and "drain" also names a command for stores.
+The README did not say that changes can be lost, and listed three losses that were fixed. Those are rewritten.
