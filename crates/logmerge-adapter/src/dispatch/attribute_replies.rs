@@ -1,5 +1,7 @@
 //! Replies with attributes, whose size, permissions and link count the kernel applies together or discards together.
 
+use std::pin::pin;
+
 use logmerge_fs::{AttributeAnswers, Attributes, CheckedItem, FileSystem, FileType, InodeNumber, Result};
 
 use super::state::MountState;
@@ -53,7 +55,7 @@ impl MountState {
             if self.attributes.has_failed_refresh(inode) {
                 self.ttls.release_children(inode);
             }
-            self.ttls.wait_for_released_children(inode).await;
+            self.wait_for_name_expiries(thread_id, inode).await;
         }
         self.directories.wait_for_dentry_exchange(inode).await;
         let (phase, ttl) = (self.port.get_phase(), self.ttls.duration());
@@ -66,6 +68,18 @@ impl MountState {
                 )
             });
         Ok((!is_answered).then_some(reply))
+    }
+
+    /// The check of a name change uses no further dentry, and holds the lock of `parent`, which would block the expiry for one TTL.
+    /// Its reply gets no TTL meanwhile, so every walk still sends its own GETATTR.
+    async fn wait_for_name_expiries(&self, thread_id: u32, parent: InodeNumber) {
+        let mut expiries = pin!(self.ttls.wait_for_released_children(parent));
+        if futures::poll!(&mut expiries).is_pending() {
+            let stack = self.port.wait_for_request_stack(thread_id).await;
+            if !stack.is_some_and(|stack| stack.is_in(KernelPath::NameChangeCheck)) {
+                expiries.await;
+            }
+        }
     }
 
     /// The last step of a GETATTR.

@@ -31,6 +31,8 @@ pub enum KernelPath {
     AddWatch,
     /// The LOOKUP of a name that `mkdir`, `mknod`, `symlink` or `link` is about to create.
     NameCreation,
+    /// The permission check of a creation, removal or rename, after all of its lookups.
+    NameChangeCheck,
     /// The LOOKUP for an existing dentry.
     Revalidation,
     /// The LOOKUP of a file handle by overlayfs.

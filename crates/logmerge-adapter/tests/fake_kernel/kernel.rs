@@ -32,7 +32,7 @@ pub struct State {
 #[derive(Default)]
 pub struct FakeKernel {
     pub state: Mutex<State>,
-    /// While it is locked exclusively, page notifications and refreshes wait.
+    /// While it is locked exclusively, page notifications, expiries and refreshes wait.
     pub gate: RwLock<()>,
     is_expired: watch::Sender<bool>,
 }
@@ -85,7 +85,10 @@ implement_trait! {
         self.record_event(Event::Notification(inode, notification)).await;
         finish()
     };
-    @async fn expire_entry(&self, _: Location) -> bool = true;
+    @async fn expire_entry(&self, _: Location) -> bool = {
+        drop(self.gate.read().await);
+        true
+    };
     fn supports_expiry(&self) -> bool = true;
     fn supports_pruning(&self) -> bool = false;
     @async fn prune_inodes(&self, _: Vec<InodeNumber>);

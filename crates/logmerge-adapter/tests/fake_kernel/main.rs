@@ -10,7 +10,7 @@ use std::time::Duration;
 use logmerge_adapter::port::{
     KernelPath, OpenFlags, PageNotification, RefreshedFields, RequestId, UNBOUNDED_BYTES,
 };
-use logmerge_adapter::{Context, MountState};
+use logmerge_adapter::{Context, MountState, RequestKind};
 use logmerge_fs::{AttributeChanges, Caller, CreateOptions, FileSystem, InodeNumber, Options, Result};
 use logmerge_runtime::Settings;
 use logmerge_testkit::TestCluster;
@@ -147,4 +147,27 @@ async fn deleted_inode_gives_estale_and_then_enoent_to_the_retry() {
         let error = mount.start_request(1).get_attributes(inode, None).await.err().unwrap();
         assert_eq!(mount.state.convert_error(1, &error), expected_errno);
     }
+}
+
+/// The caller of a `mkdir` holds the parent's lock, which blocks the expiry.
+#[tokio::test(start_paused = true)]
+async fn path_walk_waits_for_an_expiry_and_the_check_of_a_name_change_does_not() {
+    let mount = TestMount::start().await;
+    mount.enable_events();
+    let parent = mount.remote.create_dir("parent").await.unwrap();
+    mount.remote.create_dir("parent/child").await.unwrap();
+    mount.lookup_name(1, ROOT, "parent").await.unwrap();
+    mount.lookup_name(1, parent, "child").await.unwrap();
+    let measure_request = async |thread_id| {
+        let start_time = tokio::time::Instant::now();
+        mount.start_request(thread_id).get_attributes(parent, None).await.unwrap();
+        start_time.elapsed()
+    };
+    mount.state.start_request(&RequestKind::Ordinary, 1).unwrap();
+
+    let _gate = mount.kernel.gate.write().await;
+    mount.remote.remove_dir("parent/child").await.unwrap();
+    mount.kernel.state.lock().stacks.extend([(2, KernelPath::NameChangeCheck), (3, KernelPath::PathWalk)]);
+    let (check_time, walk_time) = tokio::join!(measure_request(2), measure_request(3));
+    assert!(check_time < walk_time, "check_time={check_time:?}, walk_time={walk_time:?}");
 }

@@ -91,6 +91,22 @@ impl KernelFunctions {
     }
 }
 
+/// Each runs under the parent's lock. A stacked file system can start another lookup below them.
+const NAME_CHANGE_FUNCTIONS: &[&str] = &[
+    " may_create",
+    " may_o_create",
+    " may_delete",
+    " lookup_open",
+    " vfs_create",
+    " vfs_mkdir",
+    " vfs_mknod",
+    " vfs_symlink",
+    " vfs_link",
+    " vfs_unlink",
+    " vfs_rmdir",
+    " vfs_rename",
+];
+
 impl KernelStack for KernelFunctions {
     fn is_in(&self, path: KernelPath) -> bool {
         let (present, absent): (&[&str], &[&str]) = match path {
@@ -100,6 +116,9 @@ impl KernelStack for KernelFunctions {
             KernelPath::Link => (&[" may_linkat"], &[]),
             KernelPath::AddWatch => (&["sys_inotify_add_watch"], &[" filename_lookup", " user_path_at"]),
             KernelPath::NameCreation => (&[" filename_create"], &["_parentat", " link_path_walk"]),
+            KernelPath::NameChangeCheck => {
+                (NAME_CHANGE_FUNCTIONS, &[" link_path_walk", " lookup_one", " ovl_"])
+            }
             KernelPath::Revalidation => (&["fuse_dentry_revalidate"], &[]),
             KernelPath::OverlayLookup => (&[" ovl_lookup"], &[]),
         };
