@@ -120,6 +120,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [audit-shards](audit-shards.md) | Repeat the independent audit on lock shards and the page cache | Found a hang, zeros in cached reads, a failing append and a late one | Current |
 | [audit-fences](audit-fences.md) | Audit replays and refusals through real mounts | Found two ways to lose data, and five avoidable failures after a fence | Current |
 | [audit-upgrade](audit-upgrade.md) | Audit the upgrade, digests, rotation and reads of changing files | Found no loss and no false mismatch; corrected the advice of `status` | Current |
+| [audit-cache](audit-cache.md) | Audit the kernel's TTLs under races and faults | Found no old answer while a watchdog runs; each new shared directory stalled for 0.5 s | Current |
 | [audit-cluster](audit-cluster.md) | Audit witness changes, group splits and the shard feed under faults | Found no loss; commits never resumed after the loss of most stores | Current |
 | [review-of-changed-tests](review-of-changed-tests.md) | A model checks the tests and promises that 0.4.0 changed | The replay had blinded 16 tests; five known issues were missing | Current |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
