@@ -57,6 +57,8 @@ Two omissions fail only the model: the wait for confirmations before an expiry, 
 
 - A removed directory became a bad inode. Its `rmdir` no longer sent a LOOKUP, so the refresh of its mode came afterward, and that lookup returned the next generation.
 - The check whether a directory's time is old always passed: a scan does not see the times that the log index holds. A test of a changing directory found it.
+- A tester's renames and removals of a directory under busy walkers took 0.5 to 2.7 s instead of under 0.2. A downgrade released names whose change the kernel had long applied, so the next caller waited under its
+  own lock; and each walker that found the new name was restarted, and then held a retry lock. Now only an unconfirmed change counts, a new name's TTL starts at 30 ms, and known lookup calls are not restarted.
 - Each thread's last reply no longer shows what the kernel has checked, since another thread may have renewed the TTL. So those records have a version of the permissions.
 
 ## What remains
@@ -69,4 +71,5 @@ Two omissions fail only the model: the wait for confirmations before an expiry, 
 - The adapter and `logmerge-fuse` grew by about 1,000 lines. Little could be deleted, since a retry and a changing directory still run without TTLs.
 - In a guest with Linux 6.1 the test of the request budget failed twice. The second run showed about 2 more requests for each walk; the cause is unknown. A script with the same calls stayed within the budget there.
   So that test runs only on newer kernels. The race of renames took over six minutes in each guest on a loaded host, and runs in neither. Four rounds passed on 6.1.
+- In that test, at a load average of 125, the longest move to another parent takes 2.2 to 2.5 s instead of 1.0 to 1.2. With renames on three mounts the longest call takes 1.25 s instead of 0.1.
 - Files have no entry TTL. A file can have several dentries, and its LOOKUP is what detects two winners of a rename, pins a FIFO and tells a removal which inode the kernel found.

@@ -59,9 +59,16 @@ def cache_parent(state: Round) -> None:
         os.fstat(state.descriptor)
 
 
+def age_name(state: Round) -> None:
+    """A name's TTL grows with its age. The first one ends meanwhile."""
+    is_resolved(state, "old")
+    time.sleep(3 * STALL_SECONDS)
+    cache_parent(state)
+
+
 def cache_name(state: Round) -> None:
     os.stat(state.remote / "old")
-    cache_parent(state)
+    age_name(state)
     is_resolved(state, "old")
 
 

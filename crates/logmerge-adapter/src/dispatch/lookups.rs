@@ -13,7 +13,7 @@ use crate::names::directories::lookup_barrier::LookupGuard;
 use crate::names::directories::move_retries::wait_until;
 use crate::names::directories::moved_directories::{CachedDirectory, Revalidation};
 use crate::pages::cache::AttributeUse;
-use crate::port::{ALIAS_DIRECTORY, KernelPath, build_placeholder_attributes};
+use crate::port::{ALIAS_DIRECTORY, Call, KernelPath, build_placeholder_attributes};
 
 /// Must be dropped after the reply has been written.
 pub struct LookupReply {
@@ -23,7 +23,7 @@ pub struct LookupReply {
     _guards: LookupGuards,
 }
 
-type LookupGuards = (Option<LookupGuard>, Option<TtlGrant>);
+type LookupGuards = (Option<LookupGuard>, Option<(TtlGrant, Duration)>);
 
 impl MountState {
     pub fn forget_inode(&self, inode: InodeNumber, lookup_count: u64) {
@@ -60,7 +60,7 @@ impl MountState {
                 .map_err(|error| self.convert_restart_error(caller.caller().id, error))?,
         };
         let generation = self.directories.locations.get_generation(&contents.attributes);
-        let entry_ttl = if guards.1.is_some() { self.ttls.duration() } else { Duration::ZERO };
+        let entry_ttl = guards.1.as_ref().map_or(Duration::ZERO, |(_, ttl)| *ttl);
         Ok(LookupReply { contents, generation, entry_ttl, _guards: guards })
     }
 
@@ -250,6 +250,15 @@ impl MountState {
         }
         let may_splice = match directory_use {
             Some(directory_use) => {
+                // A rename whose source was cached would report success without a request. Other calls are spared the restart, whose
+                // retry delays the directory's next move.
+                if revalidation != Revalidation::Succeeds
+                    && directories.locations.may_be_cached_elsewhere(attributes.inode, (parent, name))
+                    && directories.may_use_cached_names(thread_id)
+                    && self.port.is_calling(thread_id, Call::PathLookup).await != Some(true)
+                {
+                    return Err(directories.restart_call(thread_id, Some(attributes.inode)));
+                }
                 self.prepare_directory_reply(thread_id, directory_use, (parent, name), revalidation)?
             }
             None => {
@@ -327,13 +336,10 @@ impl MountState {
     ) -> Result<bool> {
         let (directories, locations, directory) =
             (&self.directories, &self.directories.locations, directory_use.inode());
-        // The kernel refuses, with `ELOOP`, to move a dentry below itself. It does not report whether another move succeeds. If this is
-        // the target of a rename whose source was cached, it would report success without a request.
+        // The kernel refuses, with `ELOOP`, to move a dentry below itself. It does not report whether another move succeeds.
         if revalidation != Revalidation::Succeeds
             && (locations.list_ancestors(parent).contains(&directory)
-                || locations.needs_move(directory, parent, name) && directories.may_restart_call(thread_id)
-                || locations.may_be_cached_elsewhere(directory, (parent, name))
-                    && directories.may_use_cached_names(thread_id))
+                || locations.needs_move(directory, parent, name) && directories.may_restart_call(thread_id))
         {
             return Err(directories.restart_call(thread_id, Some(directory)));
         }

@@ -167,6 +167,9 @@ impl MountState {
         directories: ([Option<InodeNumber>; 2], Option<InodeNumber>),
         may_restart: bool,
     ) -> Result<T> {
+        if let Some(directory) = directories.1 {
+            self.ttls.start_removal(caller.caller().id, directory);
+        }
         let result = match remove.await {
             Err(error) if error.is_not_found() => {
                 Err(Box::pin(self.replace_not_found_error(caller, error, directories, may_restart)).await)

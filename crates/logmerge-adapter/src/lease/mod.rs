@@ -213,6 +213,13 @@ impl KernelTtls {
         self.get_version(inode).fetch_add(1, SeqCst);
         let table = &mut *self.table.lock();
         for (key, inode) in table.list_answers(range) {
+            // The dentry is then at the name that has an entry, and is current under a shared lock.
+            if key.kind() == Some(KeyKind::DirectoryEntry)
+                && table.is_change_confirmed(inode)
+                && (remains_readable || matches!(table.answers.get(&(key.clone(), inode)), Some(None)))
+            {
+                continue;
+            }
             // Another node can then read a local change before the kernel reflects it.
             if table.get_grants(&key, inode).is_some_and(|grants| grants.is_changed || !remains_readable) {
                 match key.kind() {

@@ -21,6 +21,8 @@ use crate::port::{MAX_TTL_COUNT, POLL_INTERVAL};
 
 /// The kernel rounds a TTL up by at most two jiffies, of at most 10 ms.
 const TTL_ROUNDING: Duration = Duration::from_millis(20);
+/// A TTL is half of the time for which the name has been cached, since a blocked expiry takes one and new directories change most.
+const MIN_ENTRY_TTL: Duration = Duration::from_millis(30);
 /// After an expiry has stalled the walks through a directory, its children have no entry TTL for this many leases.
 const BACKOFF_LEASES: u32 = 6;
 
@@ -33,7 +35,7 @@ impl KernelTtls {
         thread_id: u32,
         (directory, answer): (InodeNumber, CachedAnswer),
         is_at_name: impl FnOnce() -> bool,
-    ) -> Option<TtlGrant> {
+    ) -> Option<(TtlGrant, Duration)> {
         let table = &mut *self.table.lock();
         let is_refused = !self.is_grantable(table, ticket, thread_id)
             || table.names.len() >= MAX_TTL_COUNT
@@ -48,11 +50,15 @@ impl KernelTtls {
             grants: Grants::new(),
             keys: smallvec![],
             phase: NamePhase::Locked,
+            first_grant_time: Instant::now(),
+            ttl: Duration::ZERO,
+            change_reply: None,
             is_idle: false,
             end_event: Default::default(),
         });
         name.grants.add_reply(grant.track_reply());
-        name.grants.is_changed = false;
+        let ttl = (name.first_grant_time.elapsed() / 2).max(MIN_ENTRY_TTL).min(self.duration());
+        (name.ttl, name.change_reply, name.grants.is_changed) = (ttl, None, false);
         for old_key in std::mem::replace(&mut name.keys, smallvec![key.clone()]) {
             if old_key != key {
                 table.remove_answer(old_key, directory);
@@ -60,7 +66,7 @@ impl KernelTtls {
         }
         table.answers.insert((key, directory), Some(answer));
         self.activity.notify_one();
-        Some(grant)
+        Some((grant, ttl))
     }
 
     /// Call it before a RENAME that may move the dentry of `directory` to `name`. It then gets no TTL until the reply is confirmed.
@@ -74,6 +80,7 @@ impl KernelTtls {
         table.renames.insert(directory, grant.track_reply());
         let key = Key::for_entry(parent, &name.as_bytes()[..name.len().min(logmerge_fs::MAX_NAME_BYTES)]);
         if let Some(name) = table.names.get_mut(&directory) {
+            name.change_reply = Some(grant.track_reply());
             if !name.keys.contains(&key) {
                 name.keys.push(key.clone());
             }
@@ -100,6 +107,13 @@ impl KernelTtls {
         let TtlTable { names, renames, .. } = &mut *self.table.lock();
         if let Some((name, reply)) = names.get_mut(&directory).zip(renames.get(&directory)) {
             name.grants.add_reply(reply.clone());
+        }
+    }
+
+    /// Call it before a RMDIR or RENAME that may remove the dentry of `directory`.
+    pub fn start_removal(&self, thread_id: u32, directory: InodeNumber) {
+        if let Some(name) = self.table.lock().names.get_mut(&directory) {
+            name.change_reply = Some(self.track_reply(thread_id));
         }
     }
 
@@ -168,7 +182,8 @@ impl KernelTtls {
                     }
                 }
             };
-            if timeout(self.duration() + TTL_ROUNDING, send_notifications).await.is_err() {
+            let ttl = self.table.lock().names.get(&directory).map_or(Duration::ZERO, |name| name.ttl);
+            if timeout(ttl + TTL_ROUNDING, send_notifications).await.is_err() {
                 self.stall_counter.inc();
                 let end_time = Instant::now() + self.lease * BACKOFF_LEASES;
                 let parents = keys.iter().filter_map(get_key_inode);

@@ -52,6 +52,11 @@ pub(super) struct CachedName {
     /// The entries at which the dentry may be. A TTL moves with it.
     pub keys: SmallVec<[Key; 1]>,
     pub phase: NamePhase,
+    pub first_grant_time: Instant,
+    /// Of the last grant, which has the longest.
+    pub ttl: std::time::Duration,
+    /// To the last RENAME or RMDIR of the directory since that grant.
+    pub change_reply: Option<TrackedReply>,
     /// A task is waiting until the last TTL has run out.
     pub is_idle: bool,
     /// Dropping it ends the waits for the expiry.
@@ -103,6 +108,12 @@ impl TtlTable {
             Some(KeyKind::DirectoryEntry) => Some(&mut self.names.get_mut(&inode)?.grants),
             _ => Some(&mut self.attributes.get_mut(&inode)?.grants),
         }
+    }
+
+    /// Whether the kernel has applied the last local change of the dentry of `directory`.
+    pub fn is_change_confirmed(&self, directory: InodeNumber) -> bool {
+        let reply = self.names.get(&directory).and_then(|name| name.change_reply.as_ref());
+        reply.is_some_and(|reply| !reply.is_unconfirmed())
     }
 
     pub fn invalidate_attributes(&mut self, inode: InodeNumber, port: &dyn Port) {

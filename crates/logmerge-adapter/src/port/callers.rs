@@ -47,6 +47,8 @@ pub trait KernelStack: Send {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Call {
     Chown,
+    /// One of the common calls that resolve a path and rename nothing, by an ordinary thread.
+    PathLookup,
     Sync,
     /// A `fallocate` with `FALLOC_FL_ZERO_RANGE`.
     ZeroRange,

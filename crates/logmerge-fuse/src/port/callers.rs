@@ -27,6 +27,21 @@ const CHOWN_CALL_NUMBERS: &[libc::c_long] = &[
     libc::SYS_lchown,
 ];
 
+const PATH_LOOKUP_CALL_NUMBERS: &[libc::c_long] = &[
+    libc::SYS_openat,
+    libc::SYS_statx,
+    libc::SYS_newfstatat,
+    libc::SYS_faccessat,
+    libc::SYS_faccessat2,
+    libc::SYS_readlinkat,
+    libc::SYS_mkdirat,
+    libc::SYS_chdir,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_access,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_mkdir,
+];
+
 fn box_stack(stack: KernelFunctions) -> Box<dyn KernelStack> {
     Box::new(stack)
 }
@@ -106,9 +121,14 @@ impl Callers for LinuxPort {
 
     async fn is_calling(&self, thread_id: u32, call: Call) -> Option<bool> {
         Some(match call {
-            Call::Chown => {
+            // Such a thread has the registers of its creator.
+            Call::PathLookup if self.is_io_worker(thread_id) || self.is_kernel_thread(thread_id) => {
+                return None;
+            }
+            Call::Chown | Call::PathLookup => {
                 let registers = self.read_call_registers(thread_id).await?;
-                CHOWN_CALL_NUMBERS.contains(&registers.split_whitespace().next()?.parse().ok()?)
+                let numbers = if call == Call::Chown { CHOWN_CALL_NUMBERS } else { PATH_LOOKUP_CALL_NUMBERS };
+                numbers.contains(&registers.split_whitespace().next()?.parse().ok()?)
             }
             Call::Sync => matches!(SystemCall::read(thread_id).await.ok()?, SystemCall::Sync),
             Call::ZeroRange => matches!(SystemCall::read(thread_id).await.ok()?, SystemCall::ZeroRange),

@@ -32,7 +32,8 @@ fn connection_is_aborted_although_a_device_stays_open() {
             });
             wait_until(|| call.is_finished());
             assert_eq!(call.join().unwrap(), Some(Some(libc::ENOTCONN)));
-            wait_until(|| mount.metadata().is_err());
+            // Twice the longest TTL.
+            std::thread::sleep(std::time::Duration::from_secs(1));
             assert_eq!(mount.metadata().unwrap_err().raw_os_error(), Some(libc::ENOTCONN));
         })
     });
