@@ -67,7 +67,7 @@ Another model, which wrote none of these changes, read the diff of every existin
 
 | Test | Difference | Remedy |
 |---|---|---|
-| `connection_is_aborted_although_a_device_stays_open` | A dead mount's root may answer `stat` for 120 s. It had to fail at once, and the TTL is 0.5 s | Wait for 1 s only |
+| `connection_is_aborted_although_a_device_stays_open` | A dead mount's root may answer `stat` for 120 s. It had to fail at once, and the TTL is 0.5 s | Applied: it waits for 1 s |
 | The stored clusters of formats 1 to 3 | They finalize before they merge, so no migrated backlog is merged at version 4, as in each real upgrade | Finalize after the merge |
 | `slow_follower_loses_its_subscribers_before_they_count_as_slow` | It no longer requires the delayed server to become `SLOW`. `slow_host_loses_its_shards_and_gets_some_back` requires only an unhealthy cluster and a move | Assert the condition, for a follower and a shard server |
 | `each_append_is_applied_once_while_lock_holders_fail` | It resumes after a refusal for any reason. Its checks of the records are unchanged | Accept only `LostOperation` |
@@ -75,6 +75,13 @@ Another model, which wrote none of these changes, read the diff of every existin
 | The cost tests of appends | The longest append may take 26 ms for each client, not 18. The limits on commits and on the mean fell 10 and at least 18 times | None: it is the price of the time slice |
 | `pages/full-file-system-refuses-rm` | `rm` needs `logmerge resume` first, and then has one attempt instead of 80 s | None: the changelog lists that as a breaking change |
 | The simulator's final comparison | A shard server is compared by its own rows and counters, not by a whole state. That now also runs throughout each seed | None: it has no other state |
+
+Only the first remedy had been applied at 0ab7e868. Two new tests also changed after they were added:
+
+| Test | Difference |
+|---|---|
+| `posix::name_cache::` | The request budget failed twice on Linux 6.1, for an unknown reason, and was taken out of that guest. The race of renames runs in neither guest. Both are [recorded](name-cache.md#what-remains) |
+| `names/late-reply-starts-ttl` | Its stall is longer, and two cases now let the name's TTL grow first. The two revalidation cases do not, so their late reply has a TTL of only 30 ms. No run with a planted bug is recorded for that |
 
 ### As strict
 
