@@ -93,12 +93,21 @@ async fn slow_follower_loses_its_subscribers_before_they_count_as_slow() {
         .wait_for_status(|status| {
             let mut conditions = status.shard_servers.iter().map(|server| server.condition);
             assert!(conditions.all(|condition| condition == ServerCondition::Ready), "status={status:#?}");
-            Instant::now() > end_time
+            Instant::now() > end_time && status.servers.iter().any(|server| server.slow)
         })
         .await;
     assert_eq!(list_lagging_servers(&cluster).await, []);
     cluster.network().set_send_delay(&follower.to_host(), Duration::ZERO);
     cluster.wait_until_healthy().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn delayed_shard_server_counts_as_slow() {
+    let (cluster, node) = (start_cluster(24, Settings::default()).await, NodeId::ShardServer(0));
+    cluster.network().set_send_delay(&node.to_host(), Duration::from_millis(100));
+    cluster
+        .wait_for_status(|status| find_server(status, node).unwrap().condition == ServerCondition::Slow)
+        .await;
 }
 
 #[tokio::test(start_paused = true)]

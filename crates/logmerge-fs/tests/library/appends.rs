@@ -34,6 +34,13 @@ async fn each_append_is_applied_once_while_lock_holders_fail() {
                     _ => {
                         assert!(client.fence_count() > 0, "an append failed without a fence (seed={seed})");
                         // Another client may have taken the offset that a lost append had returned.
+                        for refusal in client.list_refusals() {
+                            assert_eq!(
+                                refusal.reason,
+                                logmerge_fs::RefusalReason::LostOperation,
+                                "seed={seed}"
+                            );
+                        }
                         client.resume();
                         file = client.open_path("log").await.unwrap();
                     }

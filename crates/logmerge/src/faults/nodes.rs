@@ -101,9 +101,27 @@ impl Nodes {
         self.processes.entry(id).and_modify(|process| process.may_exit = true);
     }
 
-    /// Returns when the processes have exited.
+    /// Stops a mount and kills its watchdog, so that nothing reports its exit, as when its host crashes.
+    fn kill_watchdog(&self, id: NodeId) -> anyhow::Result<()> {
+        let Some(process) = self.processes.get(&id) else { return Ok(()) };
+        self.send_signal(id, Signal::STOP)?;
+        for thread in std::fs::read_dir(format!("/proc/{}/task", process.child.id()))? {
+            let path = thread?.path();
+            if std::fs::read(path.join("comm")).is_ok_and(|name| name == b"watchdog-parent\n") {
+                for child_id in std::fs::read_to_string(path.join("children"))?.split_whitespace() {
+                    Pid::from_raw(child_id.parse()?).map(|id| kill_process(id, Signal::KILL)).transpose()?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns when the processes have exited. A mount with an even index keeps its locks until its lease ends.
     pub fn kill_nodes(&mut self, ids: &[NodeId]) -> anyhow::Result<()> {
         self.collect_exits()?;
+        let mut crashed_mounts =
+            ids.iter().filter(|id| id.role == NodeRole::Mount && id.index.is_multiple_of(2));
+        crashed_mounts.try_for_each(|id| self.kill_watchdog(*id))?;
         ids.iter().try_for_each(|id| self.send_signal(*id, Signal::KILL))?;
         for id in ids {
             self.processes.remove(id).map(|mut process| process.child.wait()).transpose()?;

@@ -7,6 +7,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
 use crate::fixture::{Cluster, wait_until};
+use crate::posix::killed_mounts::crash_mount;
 
 #[test]
 fn every_workload_passes_its_checks_through_mounts_and_the_library() {
@@ -83,7 +84,7 @@ fn benchmark_on_several_hosts_survives_dead_clients() {
         wait_until(|| count_commits() > 100 || Instant::now() > deadline);
         exited.kill().unwrap();
         kill_process(Pid::from_child(&silent), Signal::STOP).unwrap();
-        ["mount-3", "mount-4"].into_iter().for_each(|node| cluster.send_signal(node, Signal::KILL));
+        ["mount-3", "mount-4"].into_iter().for_each(|node| crash_mount(&cluster, node));
 
         let output = first.wait_with_output().unwrap();
         kill_process(Pid::from_child(&silent), Signal::CONT).unwrap();

@@ -13,7 +13,7 @@ mod fences;
 mod file_ttls;
 mod hard_links;
 mod kernel_cache;
-mod killed_mounts;
+pub mod killed_mounts;
 mod lease_expiry;
 mod limits;
 mod listings;
