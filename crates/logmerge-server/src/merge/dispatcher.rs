@@ -47,7 +47,12 @@ enum Event {
     Tick,
     MergeRequested,
     Report(Report),
-    Poll { poll: TaskPoll, task_index: usize },
+    /// A task can start, and no attempt is open for it.
+    AttemptNeeded,
+    Poll {
+        poll: TaskPoll,
+        task_index: usize,
+    },
 }
 
 pub(super) struct DispatcherHandle {
@@ -182,13 +187,18 @@ impl Dispatcher {
             if let Some(attempt) = self.spare_attempts.next() {
                 return Ok(attempt);
             }
-            // One more than the tasks need, for the splice.
-            let attempt_count = (self.table.count_queued_tasks() + 1).min(MAX_SPARE_ATTEMPTS) as u8;
-            match propose_allocation(&self.witnesses, MergeCommand::OpenAttempts { attempt_count }).await? {
-                MergeOutput::Attempts(attempts) => self.spare_attempts = attempts.into_iter(),
-                output => return Err(RoundError::Refused(output)),
-            }
+            self.open_spare_attempts().await?;
         }
+    }
+
+    async fn open_spare_attempts(&mut self) -> Result<(), RoundError> {
+        // One more than the tasks need, for the splice.
+        let attempt_count = (self.table.count_queued_tasks() + 1).min(MAX_SPARE_ATTEMPTS) as u8;
+        match propose_allocation(&self.witnesses, MergeCommand::OpenAttempts { attempt_count }).await? {
+            MergeOutput::Attempts(attempts) => self.spare_attempts = attempts.into_iter(),
+            output => return Err(RoundError::Refused(output)),
+        }
+        Ok(())
     }
 
     /// Serves workers until `future` is ready.
@@ -223,6 +233,10 @@ impl Dispatcher {
             if let Some(start_time) = self.table.get_start_time(task_index, Instant::now()) {
                 sleep_until(start_time).await;
             }
+            // The oldest poll is close to its timeout, so it must not wait for a Raft commit.
+            if self.spare_attempts.len() == 0 {
+                return Some(Event::AttemptNeeded);
+            }
             let (mut preferred_polls, mut other_polls) = (&mut self.dedicated_polls, &mut self.mount_polls);
             if !self.table.prefers_dedicated_worker(task_index) {
                 std::mem::swap(&mut preferred_polls, &mut other_polls);
@@ -252,6 +266,7 @@ impl Dispatcher {
                 self.merge_request.notify_one();
             }
             Event::Report(report) => self.handle_report(report)?,
+            Event::AttemptNeeded => self.open_spare_attempts().await?,
             Event::Poll { poll, .. } if poll.reply.is_closed() => {}
             Event::Poll { poll, task_index } => self.assign_task(poll, task_index).await?,
         }

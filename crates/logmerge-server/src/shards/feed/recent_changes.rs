@@ -2,18 +2,23 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use logmerge_raft::AppliedEntry;
 use logmerge_state::{ClusterState, EntryChanges};
 use tokio::sync::watch;
+use tokio::time::Instant;
 
 /// The size at which a read takes no more entries.
 const READ_BYTES: u64 = 512 << 10;
+/// Entries below the minimum age may take this multiple of the limit: 512 MiB by default, or 3 s of the fastest bulk load.
+const BURST_FACTOR: u64 = 32;
 
 struct RetainedEntry {
     entry: AppliedEntry,
     changes: Arc<EntryChanges>,
     size_bytes: u64,
+    apply_time: Instant,
 }
 
 #[derive(Default)]
@@ -29,16 +34,31 @@ impl Window {
     fn get_last_entry(&self) -> AppliedEntry {
         self.entries.back().map_or(self.base_entry, |retained| retained.entry)
     }
+
+    fn evict_entries(&mut self, limit_bytes: u64, min_age: Duration) {
+        while self.size_bytes > limit_bytes
+            && let Some(oldest) = self.entries.pop_front_if(|oldest| {
+                self.size_bytes > limit_bytes.saturating_mul(BURST_FACTOR)
+                    || oldest.apply_time.elapsed() >= min_age
+            })
+        {
+            self.size_bytes -= oldest.size_bytes;
+            self.base_entry = oldest.entry;
+        }
+    }
 }
 
 pub(super) struct RecentChanges {
     window: watch::Sender<Window>,
     limit_bytes: u64,
+    /// A voter applies several large entries at once. Without this age, a subscriber that keeps up would miss the first of them,
+    /// and reload its whole index.
+    min_age: Duration,
 }
 
 impl RecentChanges {
-    pub fn new(limit_bytes: u64) -> Self {
-        Self { window: watch::Sender::default(), limit_bytes }
+    pub fn new(limit_bytes: u64, min_age: Duration) -> Self {
+        Self { window: watch::Sender::default(), limit_bytes, min_age }
     }
 
     /// Takes the changes of `state`, which has just applied `entry` or been replaced by a snapshot.
@@ -53,15 +73,15 @@ impl RecentChanges {
             let limit_bytes = if has_shard_servers { self.limit_bytes } else { 0 };
             self.window.send_modify(|window| {
                 // First, so that a subscriber that has read everything can continue, however large the new entry is.
-                while window.size_bytes > limit_bytes
-                    && let Some(oldest) = window.entries.pop_front()
-                {
-                    window.size_bytes -= oldest.size_bytes;
-                    window.base_entry = oldest.entry;
-                }
+                window.evict_entries(limit_bytes, self.min_age);
                 let size_bytes = changes.estimate_memory_bytes();
                 window.size_bytes += size_bytes;
-                window.entries.push_back(RetainedEntry { entry, changes, size_bytes });
+                window.entries.push_back(RetainedEntry {
+                    entry,
+                    changes,
+                    size_bytes,
+                    apply_time: Instant::now(),
+                });
             });
         }
     }
@@ -92,5 +112,33 @@ impl RecentChanges {
             last_entry = Some(retained.entry);
         }
         Some((changes, last_entry?))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn burst_above_the_limit_is_retained_until_its_minimum_age() {
+        let (mut state, mut window, min_age) =
+            (ClusterState::default(), Window::default(), Duration::from_secs(2));
+        state.take_changes();
+        let changes = Arc::new(state.take_changes().unwrap());
+        for _ in 0..2 * BURST_FACTOR {
+            let (entry, changes) = (AppliedEntry::default(), changes.clone());
+            window.entries.push_back(RetainedEntry {
+                entry,
+                changes,
+                size_bytes: 100,
+                apply_time: Instant::now(),
+            });
+            window.size_bytes += 100;
+        }
+        window.evict_entries(100, min_age);
+        assert_eq!(window.entries.len() as u64, BURST_FACTOR);
+        tokio::time::advance(min_age).await;
+        window.evict_entries(100, min_age);
+        assert_eq!(window.entries.len(), 1);
     }
 }

@@ -28,7 +28,8 @@ pub(crate) struct FeedSource {
 impl FeedSource {
     pub fn start(environment: &Environment, state: StateReader<ClusterState>) -> io::Result<Arc<Self>> {
         let Environment { metrics, settings, executor, .. } = environment;
-        let recent_changes = Arc::new(RecentChanges::new(settings.raft_log_size.as_u64() / 4));
+        let recent_changes =
+            Arc::new(RecentChanges::new(settings.raft_log_size.as_u64() / 4, settings.lease / 5));
         let observed_changes = recent_changes.clone();
         state.set_observer(move |state, entry| observed_changes.record_entry(state, entry));
         Ok(Arc::new(Self {
