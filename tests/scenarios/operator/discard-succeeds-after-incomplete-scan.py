@@ -8,7 +8,7 @@ import re
 import subprocess
 import time
 
-from fixture.files import generate_contents, write_synced_file
+from fixture.files import write_chunks_in_one_transaction, write_synced_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import log_message, require, run_shell, wait_until
@@ -36,7 +36,7 @@ def main(binary, directory, is_control):
     cluster.check_command("merge", "pause")
     cluster.wait_for_health()
     old_block_ids = set(list_records(cluster.get_path("store-0")))
-    write_synced_file(path, generate_contents("image", FILE_SIZE_BYTES))
+    write_chunks_in_one_transaction(path, FILE_SIZE_BYTES)
     cluster.stop_nodes("mount-0")
     cluster.wait_for_health()
     cluster.stop_nodes(*cluster.stores)

@@ -7,7 +7,7 @@ The backup is sparse. With --control the file is removed before it is restored.
 import re
 import time
 
-from fixture.files import generate_contents, write_synced_file
+from fixture.files import write_chunks_in_one_transaction, write_synced_file
 from fixture.isolation import IS_CONTROL, run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import log_message, run_shell
@@ -34,7 +34,7 @@ def main(binary, directory, is_control):
     cluster.check_command("merge", "pause")
     cluster.wait_for_health()
     old_block_ids = set(list_records(cluster.get_path("store-0")))
-    write_synced_file(path, generate_contents("image", FILE_SIZE_BYTES))
+    write_chunks_in_one_transaction(path, FILE_SIZE_BYTES)
     cluster.stop_nodes("mount-0")
     cluster.wait_for_health()
     cluster.stop_nodes(*cluster.stores)
