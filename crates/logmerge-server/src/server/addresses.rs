@@ -2,7 +2,7 @@
 
 use logmerge_format::Version;
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{MAX_OUTDATED_FILES, NodeKey, NodeReport, OutdatedFile};
+use logmerge_rpc::messages::{MAX_OUTDATED_FILES, NodeKey, NodeKind, NodeReport, OutdatedFile};
 use logmerge_state::{ClusterState, Command};
 
 use super::Leader;
@@ -28,6 +28,13 @@ impl Leader {
     /// Returns the number of nodes whose files differ from the published addresses, and the first of them.
     pub(super) fn list_outdated_files(&self, state: &ClusterState) -> (u64, Vec<OutdatedFile>) {
         let find_difference = |report: &NodeReport| {
+            // A server that has another address for itself is the old machine of a replaced one.
+            let own_index = report.node.id as usize;
+            if report.node.kind == NodeKind::Server
+                && report.configured_servers.get(own_index) != state.server_addresses().get(own_index)
+            {
+                return None;
+            }
             let mut addresses = report.configured_servers.iter().zip(state.server_addresses());
             addresses.position(|(configured, published)| configured != published)
         };
