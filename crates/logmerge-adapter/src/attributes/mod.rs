@@ -4,6 +4,7 @@ mod directory_times;
 mod evicted_owners;
 mod link_counts;
 mod permission_refresh;
+mod reported_times;
 
 use std::sync::Arc;
 
@@ -14,6 +15,7 @@ use self::directory_times::DirectoryTimePolicy;
 use self::link_counts::PendingRemovals;
 pub use self::link_counts::RemovalGuard;
 use self::permission_refresh::KernelPermissions;
+use self::reported_times::ReportedTimes;
 use crate::port::Port;
 
 /// The SETATTR and LINK replies that the kernel has yet to apply, which it then does even over a refresh.
@@ -33,6 +35,7 @@ pub struct KernelAttributes {
     port: Arc<dyn Port>,
     pub directory_time_policy: DirectoryTimePolicy,
     pub permissions: KernelPermissions,
+    pub reported_times: ReportedTimes,
     pending_removals: Arc<PendingRemovals>,
 }
 
@@ -42,8 +45,16 @@ impl KernelAttributes {
         assignments: Arc<dyn PendingAssignments>,
         port: Arc<dyn Port>,
     ) -> Self {
-        let (directory_time_policy, permissions, pending_removals) = Default::default();
-        Self { file_system, assignments, port, directory_time_policy, permissions, pending_removals }
+        let (directory_time_policy, permissions, reported_times, pending_removals) = Default::default();
+        Self {
+            file_system,
+            assignments,
+            port,
+            directory_time_policy,
+            permissions,
+            reported_times,
+            pending_removals,
+        }
     }
 
     /// Keeps the kernel from caching the ACL in a GETXATTR reply, or its absence, which has no TTL (I10).

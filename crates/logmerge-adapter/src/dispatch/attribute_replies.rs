@@ -87,7 +87,10 @@ impl MountState {
         let Attributes { inode, file_type, .. } = reply.attributes;
         let answer = reply.answer.take().filter(|_| {
             let is_stable = match file_type {
-                FileType::Directory => !self.directories.has_moving_child(inode),
+                FileType::Directory => {
+                    self.attributes.reported_times.record_reply(thread_id, &reply.attributes)
+                        && !self.directories.has_moving_child(inode)
+                }
                 _ => self
                     .files
                     .caches
