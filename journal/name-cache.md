@@ -72,6 +72,7 @@ Two omissions fail only the model: the wait for confirmations before an expiry, 
 - In a guest with Linux 6.1 the test of the request budget failed twice. The second run showed about 2 more requests for each walk; the cause is unknown. A script with the same calls stayed within the budget there.
   So that test runs only on newer kernels. The race of renames took over six minutes in each guest on a loaded host, and runs in neither. Four rounds passed on 6.1.
 - In that test, at a load average of 125, the longest move to another parent takes 2.2 to 2.5 s instead of 1.0 to 1.2. With renames on three mounts the longest call takes 1.25 s instead of 0.1.
-- `fuse_change_attributes_common` starts a TTL before it stores the fields, and `stat` reads them under no lock. The model stores both in one step. No run has shown an old time from that.
+- `fuse_change_attributes_common` starts a TTL before it stores the fields, and `stat` reads them under no lock. The model stores both in one step. A test with three threads then saw an old time once, after a local create in a loaded 6.1 guest; that this was the cause is inferred.
+  A directory that several threads use now gets a TTL only in a thread's second reply with the same times. Doing that for every directory would add three requests to each `private` file, and would not close the window either: the kernel can discard the first reply, and no request shows that.
   A fix would grant a TTL only for values that the kernel is known to have, as the permission refresh ensures for a mode.
 - Files have no entry TTL. A file can have several dentries, and its LOOKUP is what detects two winners of a rename, pins a FIFO and tells a removal which inode the kernel found.

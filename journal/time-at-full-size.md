@@ -56,3 +56,54 @@ is the network, stolen time, and waits for the 0.3 hand-offs to other threads; i
 
 **A mistake.** The machines were released before it was clear that the coordinator's files had not been copied. So the reports are lost, with each call's latency and each host's end. The table has the progress lines and the samples of the other 218 machines.
 The ends of `populate` are from those samples, to within 5 s. The run took 224 core-hours, and was not repeated.
+
+## After the directory cache, the shard feed and the lock policy: 6c7eed8
+
+The same layout, on other machines. **They had a third of the steal time**, 6% against 19% on the clients, so not all of the gain is ours. The counts do not depend on that.
+`populate` collapsed and was stopped, so `churn` ran over **0.9 billion items**, not 2. No run had a wrong answer, an error or a lost host.
+
+| | `populate`, 400 million items, with the fixes below | `churn`, 40,500 offered; 180 + 60 s | `churn`, unlimited; lifetimes × 0.15; 25 + 25 s |
+|---|---|---|---|
+| Result | 112 s: 3.6 million items/s, against 4.4 before | 40,515 started a second; 39,122 with the tail | **105,400** started a second; **72,961** with the tail |
+| Limit | Not measured | The offered rate | 1,300,000: 18 times the result |
+| Half of the hosts, 90%, the last had finished, s | 102.6, 105.9, 108.6 | 240, 241, 242 | **57.8**, 59.1, 61.1; the load ended at 50 |
+| First lookup p50 / p99, ms | | 30 / 375 | 40 / 805 |
+| `create`; `rename`; `unlink` of another node's file, p50 / p99, ms | | 0.5 / 5.5; 0.4 / 4.2; 15 / 398 | 0.5 / 3.1; 0.4 / 3.4; 36 / 944 |
+| Longest call, s | | 1.5 | 3.0 |
+| Clients: % computing, in the kernel, stolen, idle | | 9, 17, 6, 68 | 16, 27, 6, 51 |
+| Shard servers: the same | | 10, 22, 8, 60 | 18, 29, 8, 45 |
+| Stores: the same, and idle for a disk | | 6, 23, 9, 60, 2 | 8, 30, 8, 52, 2 |
+| The leader: % busy; MB/s sent | | 62; 12 | 64; 18 |
+| CPU µs for each file: caller, mount, shard servers, stores, servers | | 723, 2,058, 169, 214, 83 | 536, 1,821, 172, 156, 49 |
+| For each file: FUSE requests, lock requests, shard messages, commits | | 18, 0.76, 2.0, 0.09 | 20, 0.94, 2.4, 0.04 |
+| Mean wait, ms: a grant, a revocation, a commit at the leader | | 5.7, 6.5, 23 | 7.0, 10.8, 26 |
+| A caller's ms for each file: local calls; calls that need another node | | 3.5; 11.5 | 4.0; 19.7 |
+
+The last row counts first lookups, reads, remote unlinks, renames into shared directories and `rmdir` as needing another node. With `--observers --skewed`, the rate was 34,937 files/s.
+
+**Where the time goes.** Callers spend 83% of their time in the calls that need another node, while every group of machines is about half idle. A first lookup takes 30 ms, against the 9 ms of its three round trips.
+A commit alone waits 23 ms at the leader. So the next gain is in how the nodes coordinate, with one durable step for a hand-off, and not in CPU time.
+
+**Why the last were last.** At saturation it is no tail: half of the hosts needed 8 s more, for the reads and deletes that others had queued for them. Only the very last was a slow machine, with 64% steal time.
+The dips of the first run did not recur at the offered rate.
+
+**What stands in the way, and the measurement that shows it.**
+
+| Obstacle | Measurement |
+|---|---|
+| A hand-off waits for a whole commit | 23 to 26 ms at the leader, for each forced commit |
+| Slow hand-offs have a long tail, which is not traced | The p99 of a first lookup is 12 times its median, at a third of the peak rate |
+| Lock traffic is unchanged | 2.0 shard messages for each file, against 1.1 with 300 clients on one host |
+| The mount's CPU time is 2.3 times its target | 1.3 ms in the FUSE threads, 72 µs for each request, and 0.65 ms in the runtime's threads, which did not fall |
+| The leader's runtime threads may have a limit of one core | They used 1.00 cores at 40,000 files/s and 0.99 at the peak, against 0.55 before. The cause is unknown |
+
+### The collapse of `populate`
+
+The main tree had 466 million items after 310 s, a third of the earlier rate, and commits were throttled. One host had shown nothing of it. There were two causes.
+
+1. A voter kept 16 MiB of changes for the shard servers. One Raft entry of this load has several MiB, and a voter applies several at once. So shard servers that were keeping up missed entries, and reloaded their whole index: the leader sent
+   8 snapshots a second, and spent 3.2 cores in the threads that build the pages. A voter now keeps the last 2 s too.
+2. Commits then took 0.8 s. The merge dispatcher took the oldest poll of a worker, which is close to its timeout, and only then opened an attempt through Raft. By reading, the poll expired meanwhile: the last tasks of each round expired one after another, for up to 40 s.
+   It now opens the attempt first.
+
+With both fixes on the same machines, the leader sent 16 snapshots, one to each shard server, and none of 4,972 attempts was abandoned. They were not measured apart, nor on 2 billion items. The second series took 262 core-hours.
