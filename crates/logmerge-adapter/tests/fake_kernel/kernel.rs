@@ -159,7 +159,7 @@ implement_trait! {
     fn read_file_size_limit(&self, _: u32) -> Option<u64>;
     fn read_protection_level(&self) -> u8;
     fn send_signal(&self, _: u32, _: i32);
-    @async fn is_calling(&self, _: u32, _: Call) -> Option<bool>;
+    @async fn is_calling(&self, _: u32, _: Call) -> Option<bool> = None;
     @async fn read_call_registers(&self, _: u32) -> Option<String>;
     @async fn read_lock_range(&self, _: u32) -> LockRange;
     @async fn is_in_unvectored_write(&self, _: u32) -> bool;
