@@ -19,11 +19,11 @@ SCENARIO_DIRECTORY = ROOT / "tests/scenarios"
 RUST_TEST_DIRECTORY = ROOT / "crates/logmerge/tests/cluster"
 # The fixtures' names for injecting a fault, and for inspecting or administering the nodes. Ext4 has neither.
 NODE_ACCESS_PATTERN = re.compile(
-    r"""crash_mount | signal_node | kill_nodes | stop_nodes | block_traffic | pause_mount | send_signal | kill_leader
+    r"""signal_node | kill_nodes | stop_nodes | block_traffic | pause_mount | send_signal | kill_leader
     | get_pid | get_mount_pid | get_process_id | /pid\b | \.processes\[ | \bnft\b | build_launcher | faketime
     | run_admin | check_command | create_command | assert_command_fails | get_status | get_leader
     | restart_nodes | format_space | get_example_path | get_rss_mib | LD_PRELOAD | SIGSTOP | get_metrics
-    | signal_servers | start_second_mount | read_metric
+    | crash_mount | signal_servers | start_second_mount | read_metric
     | fixture\.(fences|outages|faulty_disk|small_stores|store_files|library_client)""",
     re.VERBOSE,
 )
