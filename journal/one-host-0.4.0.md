@@ -1,6 +1,6 @@
 # What the fixes of 0.4.0 cost
 
-This is every run behind [Performance](../docs/performance.md), which has the commands. None was discarded, and none had a wrong answer or an error.
+These runs used the commands of [Performance](../docs/performance.md), which now has [later figures](one-host-with-directory-cache.md). None was discarded, and none had a wrong answer or an error.
 Release builds of 0a3338e and c149a35 alternated for three rounds, on a virtual machine with 32 AMD EPYC cores, 128 GiB, Linux 6.18.44 and ext4.
 A second series, on another such machine, has runs 4 to 9 of `private`, the rate sweep, [14 shard servers and the emulated delays](emulated-delays.md#costs).
 c149a35 precedes the split of the adapter, the client's components and the last fixes of the replay.
@@ -46,7 +46,7 @@ Steal time is summed over the cores, for the 6 to 13 s of a workload with its cl
 | 2,500 | 2,525; 2,518; 2,516 | 5.77; 6.03; 5.93 | 10.09; 9.7; 10.22 | 5.0; 1.2; 5.2 |
 | 3,000 | 3,006; 2,915; 3,004 | 5.77; 6.29; 5.57 | 9.63; 11.99; 9.37 | 2.5; 6.0; 2.1 |
 
-The manual's plot has the medians of these rows and of `churn` above, drawn with `write_plot` of `scripts/plot-merge`.
+The manual's former plot had the medians of these rows and of `churn` above, drawn with `write_plot` of `scripts/plot-merge`.
 
 `scripts/demo` ran once in a new checkout of c149a35 that was already built: 40 s, 1,114 files/s, no wrong answer, no error and a clean `fsck`.
 
