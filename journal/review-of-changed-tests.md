@@ -68,15 +68,15 @@ Another model, which wrote none of these changes, read the diff of every existin
 | Test | Difference | Remedy |
 |---|---|---|
 | `connection_is_aborted_although_a_device_stays_open` | A dead mount's root may answer `stat` for 120 s. It had to fail at once, and the TTL is 0.5 s | Applied: it waits for 1 s |
-| The stored clusters of formats 1 to 3 | They finalize before they merge, so no migrated backlog is merged at version 4, as in each real upgrade | Finalize after the merge |
-| `slow_follower_loses_its_subscribers_before_they_count_as_slow` | It no longer requires the delayed server to become `SLOW`. `slow_host_loses_its_shards_and_gets_some_back` requires only an unhealthy cluster and a move | Assert the condition, for a follower and a shard server |
-| `each_append_is_applied_once_while_lock_holders_fail` | It resumes after a refusal for any reason. Its checks of the records are unchanged | Accept only `LostOperation` |
-| `faults run`, and the benchmark test that loses two hosts. **Neither is in the diff** | They kill only the mount process, whose watchdog now reports the exit. So no dead mount keeps its locks there. Pauses and partitions still test a silent holder | Kill the watchdog too |
+| The stored clusters of formats 1 to 3 | They finalize before they merge, so no migrated backlog is merged at version 4, as in each real upgrade | Applied: they finalize after the merge |
+| `slow_follower_loses_its_subscribers_before_they_count_as_slow` | It no longer requires the delayed server to become `SLOW`. `slow_host_loses_its_shards_and_gets_some_back` requires only an unhealthy cluster and a move | Applied: it waits for a slow server, and `delayed_shard_server_counts_as_slow` is new |
+| `each_append_is_applied_once_while_lock_holders_fail` | It resumes after a refusal for any reason. Its checks of the records are unchanged | Applied: it accepts only `LostOperation` |
+| `faults run`, and the benchmark test that loses two hosts. **Neither is in the diff** | They kill only the mount process, whose watchdog now reports the exit. So no dead mount keeps its locks there. Pauses and partitions still test a silent holder | Applied: the benchmark test kills the watchdog too, and `faults run` does for mounts with an even index |
 | The cost tests of appends | The longest append may take 26 ms for each client, not 18. The limits on commits and on the mean fell 10 and at least 18 times | None: it is the price of the time slice |
 | `pages/full-file-system-refuses-rm` | `rm` needs `logmerge resume` first, and then has one attempt instead of 80 s | None: the changelog lists that as a breaking change |
 | The simulator's final comparison | A shard server is compared by its own rows and counters, not by a whole state. That now also runs throughout each seed | None: it has no other state |
 
-Only the first remedy had been applied at 0ab7e868. Two new tests also changed after they were added:
+The third review found all five remedies applied. Two new tests also changed after they were added:
 
 | Test | Difference |
 |---|---|
@@ -106,3 +106,24 @@ A user runs `logmerge status MOUNT_POINT`, stops the jobs, checks their outputs 
 
 It could not parse "both changed what they had read and looked at what they had written". "After a fence" did not say that a fence takes the locks, and "drain" also names a command for stores.
 The README did not say that changes can be lost, and listed three losses that were fixed. Those are rewritten.
+
+## Third review: 36814441 and the changes since 0ab7e868
+
+A model that wrote none of these changes read them and wrote these verdicts. It built and ran nothing.
+
+| Change | Verdict |
+|---|---|
+| Two discard scenarios use `write_chunks_in_one_transaction` | **The workload changed**, because 16 MiB now takes several transactions and the set-up failed. Faults, limits and assertions did not. Each of the 128 chunks has 8 KiB, not 128. By item sizes, the log tree has about two leaves instead of four, so chunks still outlive the inode's leaf. Neither version asserts that, and no run with a planted bug is recorded |
+| `crash_mount` keeps a test off ext4 | As strict: it injects a fault, like `send_signal`, which it wraps |
+| The fake kernel's `is_calling` returns `None` | As strict: the real port can return that too, and no assertion changed |
+| The types and the stored cluster of version 4 | Allowed, since version 4 is unreleased. `Footprint` had lost `is_default`. No released fixture changed |
+
+It found no loss, hang or panic in the product code. These findings are by reading, and are not fixed:
+
+| Code | Finding |
+|---|---|
+| `ReportedTimes::record_times` | Two directories whose inode numbers are equal modulo 4,093 evict each other's record, and a new record allows a TTL at once. So a shared directory's `stat` can still return old times. The known issue does not name this trigger |
+| `RecentChanges::record_entry` | Only a new entry evicts. After a burst, up to 512 MiB stay until a command is applied 2 s later |
+| `Dispatcher::open_spare_attempts` | The count omits slow tasks. Once the spare attempts are used up, each duplicate waits for its own Raft commit |
+| `Leader::list_outdated_files` | It omits every server whose own address differs from the published one, not only a replaced server's old machine |
+| `Nodes::kill_watchdog` | It does not wait for `SIGSTOP` to take effect, so the mount may restart its watchdog, which then reports the exit. `crash_mount` has the same race |

@@ -52,7 +52,7 @@ is the network, stolen time, and waits for the 0.3 hand-offs to other threads; i
 3. **Merge rounds waited for starved workers.** A task takes 0.2 s, but rounds ended with 5 to 20 s in which almost no task started. At saturation the stores freed nothing for 25 s. A task had at most two attempts, and the second started only after
    twice the round's *longest* attempt. It now has up to four, from four times the mean on.
 
-**What followed from it.** The mount costs 4 of the 5 ms of CPU time, so its cache comes first. The shard servers' apply time, a quarter of their CPU time, is repeated 16 times. Under `populate` it made four of them `SLOW`.
+**What followed from it.** At the offered rate the mount costs 3.2 of the 5 ms of CPU time and its caller 1.3, so its cache comes first. The shard servers' apply time, a quarter of their CPU time, is repeated 16 times. Under `populate` it made four of them `SLOW`.
 
 **A mistake.** The machines were released before it was clear that the coordinator's files had not been copied. So the reports are lost, with each call's latency and each host's end. The table has the progress lines and the samples of the other 218 machines.
 The ends of `populate` are from those samples, to within 5 s. The run took 224 core-hours, and was not repeated.
@@ -81,7 +81,7 @@ The same layout, on other machines. **They had a third of the steal time**, 6% a
 
 The last row counts first lookups, reads, remote unlinks, renames into shared directories and `rmdir` as needing another node. With `--observers --skewed`, the rate was 34,937 files/s.
 
-**Where the time goes.** Callers spend 83% of their time in the calls that need another node, while every group of machines is about half idle. A first lookup takes 30 ms, against the 9 ms of its three round trips.
+**Where the time goes.** At saturation callers spend 83% of their time in the calls that need another node, while every group of machines is about half idle. At the offered rate a first lookup takes 30 ms, against the 9 ms of its three round trips.
 A commit alone waits 23 ms at the leader. So the next gain is in how the nodes coordinate, with one durable step for a hand-off, and not in CPU time.
 
 **Why the last were last.** At saturation it is no tail: half of the hosts needed 8 s more, for the reads and deletes that others had queued for them. Only the very last was a slow machine, with 64% steal time.
