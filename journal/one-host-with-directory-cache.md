@@ -62,3 +62,20 @@ The manual has both runs of `measure-hand-offs`. The first `costs` run had 165 s
 | L3 | The leader's output to 16 subscribers; apply time | 200 B; 8 µs | 98 and 111 B; 3.4 and 2.6 µs | Not established: measured with 8 subscribers |
 | L4 | CPU time of servers and stores; of the client | 165 µs; 231 µs | 343 and 303 µs; 485 and 346 µs, below saturation | Missed |
 | L5 | First lookup p50 / p99; `fsync` p50, ms | 17 / 32; 12 | 36 / 55 to 72; 34 | Missed |
+
+## A third series, after the fixes of the stalls
+
+The first series left open whether `pipeline` and `shared-directory` had become slower. Release builds of 0a3338e and cdaaf8b alternated on another machine of that type, with the same commands and no peer.
+No run had a wrong answer or an error.
+
+| 24 mounts, each run | cdaaf8b | 0a3338e | Ratio of medians |
+|---|---|---|---|
+| `churn`, files/s | 4,414; 4,493; 3,953 | 2,896; 3,559; 3,590 | 1.24 |
+| First lookup p50 / p99, ms | 8.2 / 20; 7.5 / 20; 8.9 / 27 | 7.1 / 17; 6.3 / 16; 6.2 / 13 | 1.3 / 1.3 |
+| Steal time, s | 12; 0; 23 | 14; 5; 0 | |
+| `pipeline`, files/s | 3,141; 3,621; 3,076 | 2,335; 2,909; 2,475 | 1.27 |
+| Steal time, s | 5; 0; 8 | 15; 1; 15 | |
+| `shared-directory`, files/s | 2,417; 2,646; 2,240 | 2,121; 2,494; 2,195 | 1.10, within the range |
+| Steal time, s | 2; 0; 8 | 7; 0; 8 | |
+
+Neither is slower. But a third of the requests gives only a quarter more `churn`, since one thread on each mount mostly [waits for hand-offs](time-at-full-size.md).

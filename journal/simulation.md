@@ -121,3 +121,13 @@ A longer delay would only move the threshold. An operation now keeps the credit 
 credit, because the leader refuses a request at once only if no credit is outstanding.
 
 Seeds 0 to 9,999 then passed at 2afa08e.
+
+## Seeds after the shard feed, the lock policy and cluster versions
+
+These ran on the product code of 91cab90, from seed 1000.
+
+| Suite | Seeds | Failures |
+|---|---|---|
+| General | 500 | Seed 1387: an `fsync` gives an `EIO` that the checker cannot explain. Its client was evicted, and lost one change of uid 1001, which no thread of the history has. So the error is probably right, and the checker lacks that change. Not fixed |
+| `fences` | 100 | None |
+| `upgrades` | 60 | Seeds 1002, 1030 and 1046: an operation is stuck on a client of version 4, which the servers refuse after the finalization. That is the [known hang](audit-locks.md) of a fenced old mount. Not fixed |
