@@ -7,3 +7,5 @@ Script: `names/open-directory-estale-after-local-rmdir`, which is also its test.
 **Fix.** The first attempt fails with `ESTALE`. The lookups of the kernel's retry pin their inodes, so it finds no directory or a usable one. Only a walk without a lookup, as of `.`, still gets that handle.
 
 **Cost.** The `open` of a deleted working directory takes two attempts.
+
+**With cached names** it returned, in 1 of 1,647 descriptors. By reading, a thread that still counted as retrying after an earlier call reached a deleted directory without a lookup. The handle now needs a previous `ESTALE` for that same directory.

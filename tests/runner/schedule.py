@@ -19,7 +19,8 @@ SLOTS_PER_CORE = 8
 CPU_UTILIZATION = float(os.environ.get("LOGMERGE_TEST_UTILIZATION", "0.9"))
 REAL_TIME_GROUP = "@tool:schedule:real-time"
 REAL_TIME_SOURCE_PATTERN = r"sched_setaffinity|fixture\.scheduling|SCHED_FIFO"
-REAL_TIME_RUST_TESTS = [
+REAL_TIME_TESTS = [
+    "clients/umount-busy-after-start",
     "posix::kernel_cache::fuse_threads_return_to_normal_scheduling_after_a_burst",
     "posix::kernel_cache::reply_that_a_starved_caller_applies_late_is_invalidated",
 ]
@@ -70,7 +71,7 @@ def list_real_time_tests() -> list[str]:
     scenarios = [
         name for name in list_scenarios() if re.search(REAL_TIME_SOURCE_PATTERN, read_scenario_source(name))
     ]
-    return [name + suffix for name in scenarios + REAL_TIME_RUST_TESTS for suffix in ("", "@ext4")]
+    return [name + suffix for name in scenarios + REAL_TIME_TESTS for suffix in ("", "@ext4")]
 
 
 def build_filter(names: list[str]) -> str:

@@ -21,7 +21,10 @@ impl MountState {
         let directory = match caller.open_directory(inode).await {
             Ok(directory) => directory,
             // The lookups of the retry pin their inodes, so only a walk without a lookup can end at a deleted directory again.
-            Err(error) if !self.directories.retries.is_retrying(caller.caller().id) => return Err(error),
+            // A later call of a thread that still counts as retrying can find another one by a cached name.
+            Err(error) if !self.directories.retries.is_retrying_after(caller.caller().id, &error) => {
+                return Err(error);
+            }
             Err(error) => {
                 return self
                     .names

@@ -47,7 +47,8 @@ async fn assert_batches_intact(cluster: &TestCluster, batch_count: u64) {
 /// Runs `inject_fault` between two batches of files, on a cluster whose shard servers host all shards.
 fn run_feed_scenario(inject_fault: impl AsyncFnOnce(&TestCluster) + 'static) {
     let mut options = ClusterOptions { shard_server_count: SHARD_SERVER_COUNT, ..create_options() };
-    options.settings.raft_log_size = ByteSize::kib(64);
+    // A voter then retains at most 16 KiB of changes.
+    options.settings.raft_log_size = ByteSize::kib(2);
     run_scenario(options, async |Simulation { cluster, .. }| {
         let run_steps = async {
             sleep(LEASE).await;

@@ -49,6 +49,11 @@ impl Retries {
         self.is_active.load(Ordering::Acquire) && self.by_thread.lock().contains_key(&thread_id)
     }
 
+    /// Whether the last `ESTALE` of `thread_id` was for `error`.
+    pub fn is_retrying_after(&self, thread_id: u32, error: &Error) -> bool {
+        self.by_thread.lock().get(&thread_id).is_some_and(|retry| retry.error == *error)
+    }
+
     /// Returns the errno for a request on a deleted inode. Two failures on one inode without a lookup between them concern a
     /// working directory or a descriptor, and the kernel would pass the second `ESTALE` on. After a lookup the retry cannot fail,
     /// so the request belongs to a later system call.
