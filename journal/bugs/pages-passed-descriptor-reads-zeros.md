@@ -11,3 +11,6 @@ caller instead of the first. The grace period over all threads of the host, whic
 `sendfile` and `splice` send no request for a cached page, and have [their own fix](pages-passed-descriptor-sends-zeros.md).
 
 **Test.** `posix::padding::append_waits_for_a_reader_that_is_no_descendant_of_an_opener`.
+
+**That test was flaky, and CI refused a submission for it.** 7 of 150 concurrent copies failed, each in round 0 and never with `--legacy-kernel`. Its set-up wrote the file and opened the reader on one mount. A RELEASE is
+asynchronous, so the mount could still count the writer, and gave the reader direct I/O. No page was cached, so the append rightly waited for nobody. Another mount now writes the file, and 300 of 300 copies pass. The assertion is unchanged.

@@ -90,8 +90,9 @@ fn size_rises_over_a_padded_page_only_after_each_runnable_reader_has_run() {
 
 #[test]
 fn append_waits_for_a_reader_that_is_no_descendant_of_an_opener() {
-    run_in_each_kernel_mode("--set lease=200s", |_, [mount, ..]| {
-        fs::write(mount.join("file"), "\n").unwrap();
+    run_in_each_kernel_mode("--set lease=200s", |_, [mount, other_mount, _]| {
+        // A RELEASE is asynchronous, and a reader that opens before its mount has the writer's uses no page cache.
+        fs::write(other_mount.join("file"), "\n").unwrap();
         let reader = File::open(mount.join("file")).unwrap();
         let mut writer = File::options().append(true).open(mount.join("file")).unwrap();
         for round in 0..20 {
