@@ -38,6 +38,8 @@ pub(crate) struct Commits {
     free_segments: VecDeque<SegmentId>,
     last_commit_tick: u64,
     last_finalized_tree: Option<TreeId>,
+    /// Whether a task answers the requests for a sync.
+    pub has_intent_writer: bool,
 }
 
 impl Commits {

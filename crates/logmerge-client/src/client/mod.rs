@@ -25,8 +25,8 @@ use crate::operations::loader::ReadRetries;
 use crate::operations::runner::Runner;
 use crate::session::PendingRequest;
 use crate::shared::Shared;
-use crate::state::Lifecycle;
-use crate::{ClientError, ClientListener, Operation};
+use crate::state::{Lifecycle, State};
+use crate::{ClientError, ClientListener, Operation, TransactionHandle};
 
 /// Writes no longer count as progress after this many retries of commits, since every attempt may fail.
 const MAX_COMMIT_REWRITES: u32 = 8;
@@ -119,12 +119,24 @@ impl Client {
     /// replay drops an operation. Concurrent callers share one commit. A [`TransactionHandle`](crate::TransactionHandle) tells
     /// whether an earlier fence lost an operation.
     pub async fn commit(&self) -> Result<Sequence, ClientError> {
+        self.wait_for_handle(State::start_commit).await
+    }
+
+    /// Like [`Self::commit`], but an intent record suffices. Until the commit, a read without a lock may miss the operations.
+    pub async fn sync(&self) -> Result<Sequence, ClientError> {
+        self.wait_for_handle(State::start_sync).await
+    }
+
+    async fn wait_for_handle(
+        &self,
+        start: fn(&mut State) -> TransactionHandle,
+    ) -> Result<Sequence, ClientError> {
         let handle = {
             let mut state = self.shared.state.lock();
             if state.process.lifecycle() >= Lifecycle::Closed {
                 return Err(ClientError::Closed);
             }
-            state.start_commit()
+            start(&mut state)
         };
         handle.wait_for_commit().await
     }
@@ -253,10 +265,6 @@ impl Client {
     /// See [`Operation::declare_possible_permission_check`].
     pub fn confirm_permission_check(&self, caller_id: u32, inode: InodeNumber) {
         let state = self.shared.state.read();
-        state
-            .items
-            .iter_transactions()
-            .rev()
-            .any(|transaction| transaction.log.withdraw_answer(caller_id, inode));
+        state.items.iter_logs().rev().any(|log| log.withdraw_answer(caller_id, inode));
     }
 }

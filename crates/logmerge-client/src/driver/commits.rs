@@ -234,9 +234,7 @@ fn build_items(
 ) -> Arc<[Item]> {
     let mut extents = extents.iter().peekable();
     let items = changes.into_iter().map(|(key, change)| {
-        let value =
-            change.encode_value(key, extents.next_if(|extent| extent.0 == *key).map(|(_, block)| block));
-        Item { key: key.clone(), sequence: change.ctime.unwrap_or(sequence), value }
+        change.build_item(key, sequence, extents.next_if(|extent| extent.0 == *key).map(|(_, block)| block))
     });
     items.collect()
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{Chunk, DataBlock, Extent, HybridTime, Key, KeyKind, Sequence};
+use logmerge_format::{Chunk, DataBlock, Extent, HybridTime, Item, Key, KeyKind, Sequence};
 use logmerge_rpc::messages::{Credit, CreditKind};
 use logmerge_runtime::Settings;
 
@@ -20,6 +20,8 @@ pub(crate) struct Change {
     /// The sequence of a directory time item.
     pub ctime: Option<HybridTime>,
     pub uses_delete_credit: bool,
+    /// An intent record of its transaction has the key, so a deletion needs a marker.
+    pub has_recorded_key: bool,
 }
 
 pub(crate) type Changes = BTreeMap<Key, Change>;
@@ -41,12 +43,12 @@ impl Change {
         }))
     }
 
-    fn count_buffered_bytes(&self) -> usize {
+    pub fn count_buffered_bytes(&self) -> usize {
         self.iter_buffers().map(Bytes::len).sum()
     }
 
     /// Whether the commit stores the buffers as one data block, and not in the item.
-    fn needs_block(&self, key: &Key, settings: &Settings) -> bool {
+    pub fn needs_block(&self, key: &Key, settings: &Settings) -> bool {
         let mut limit_bytes = settings.inline_data_limit.as_u64() as usize;
         if self.chunk.as_ref().is_some_and(|chunk| chunk.length_bytes() > limit_bytes) {
             limit_bytes = limit_bytes.min(MAX_PARTIAL_INLINE_BYTES);
@@ -62,6 +64,15 @@ impl Change {
             Some(_) => {
                 Some(Vec::from_iter(self.iter_buffers().map(|contents| &contents[..])).concat().into())
             }
+        }
+    }
+
+    /// `sequence` is that of its commit or record. `block` is as in `encode_value`.
+    pub fn build_item(&self, key: &Key, sequence: Sequence, block: Option<&DataBlock>) -> Item {
+        Item {
+            key: key.clone(),
+            sequence: self.ctime.unwrap_or(sequence),
+            value: self.encode_value(key, block),
         }
     }
 

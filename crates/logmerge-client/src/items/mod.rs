@@ -7,6 +7,7 @@
 mod change;
 mod committed;
 mod eviction;
+mod intents;
 mod shard;
 mod shard_locks;
 #[cfg(test)]
@@ -28,10 +29,14 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 pub(crate) use self::change::{Change, Changes};
 pub(crate) use self::committed::CacheGrowth;
 use self::eviction::Eviction;
+use self::intents::Intents;
+pub(crate) use self::intents::{Durability, IntentContents};
 pub(crate) use self::shard::Shard;
 pub(crate) use self::shard_locks::{ShardLocks, ShardMode};
 use self::transaction::SharedGrowth;
-pub(crate) use self::transaction::{FrozenChanges, FrozenTransaction, OpenTransaction, TransactionGrowth};
+pub(crate) use self::transaction::{
+    FrozenChanges, FrozenTransaction, OpenTransaction, OperationBatch, TransactionGrowth,
+};
 pub(crate) use self::value::{Value, choose_newer_time, decode_directory_time, validate_value};
 use self::views::ViewCache;
 pub(crate) use self::views::ViewSlot;
@@ -58,6 +63,7 @@ pub(crate) struct Items {
     drain_limit_bytes: u64,
     /// At most two, oldest first.
     frozen: VecDeque<Arc<FrozenTransaction>>,
+    intents: Intents,
     views: ViewCache,
     sharding: Sharding,
     shards: Box<[CachePadded<RwLock<Shard>>]>,
@@ -77,6 +83,7 @@ impl Items {
             open_growth: CachePadded::default(),
             drain_limit_bytes: INITIAL_LIMIT_BYTES,
             frozen: VecDeque::new(),
+            intents: Intents::default(),
             views: ViewCache::new(view_bytes, sharding),
             sharding,
             shards: sharding.create_shards(),
@@ -127,6 +134,11 @@ impl Items {
     /// Returns whether the commit task must be woken.
     pub fn request_commit(&mut self) -> bool {
         self.open.first_write_time.is_some() && !std::mem::replace(&mut self.open.is_commit_requested, true)
+    }
+
+    /// Returns whether the intent writer must be woken.
+    pub fn request_sync(&mut self) -> bool {
+        self.open.has_unrecorded_writes && !std::mem::replace(&mut self.open.is_sync_requested, true)
     }
 
     /// Starts a new open transaction. Call `freeze_changes` next, unless the result has no change.
@@ -224,8 +236,34 @@ impl Items {
         self.frozen.iter().map(|frozen| &frozen.contents).chain([&self.open])
     }
 
+    /// The operations of the transactions and of the pending intent records, oldest first.
+    pub fn list_batches(&self) -> Vec<OperationBatch<'_>> {
+        let recorded = self.intents.pending().iter().map(|intent| {
+            let (handle, log) = (&intent.handle, &intent.log);
+            (
+                intent.contents.sequence,
+                OperationBatch { handle, log, has_writes: true, follows_records: false },
+            )
+        });
+        let frozen = self.frozen.iter().map(|frozen| (frozen.sequence, frozen.contents.get_batch()));
+        let mut batches = Vec::from_iter(recorded.chain(frozen));
+        batches.sort_by_key(|(sequence, _)| *sequence);
+        batches.into_iter().map(|(_, batch)| batch).chain([self.open.get_batch()]).collect()
+    }
+
+    /// The handle of the last writes that may not be durable.
+    pub fn find_last_writes(&self) -> Option<&TransactionHandle> {
+        self.list_batches().into_iter().rfind(|batch| batch.has_writes).map(|batch| batch.handle)
+    }
+
+    /// Also while the state is shared.
+    pub fn iter_logs(&self) -> impl DoubleEndedIterator<Item = &OperationLog> {
+        let recorded = self.intents.pending().iter().map(|intent| &intent.log);
+        recorded.chain(self.iter_transactions().map(|transaction| &transaction.log))
+    }
+
     pub fn mark_transactions_lost(&self) {
-        self.iter_transactions().for_each(|transaction| transaction.handle.set_outcome(None));
+        self.list_batches().iter().for_each(|batch| batch.handle.set_outcome(None));
     }
 
     pub fn has_open_change(&self, key: &Key) -> bool {
@@ -261,6 +299,7 @@ impl Items {
         contents: OpenTransaction,
         sequence: Sequence,
         time: HybridTime,
+        intent_number: u64,
     ) -> Arc<FrozenTransaction> {
         assert!(
             self.frozen.back().is_none_or(|previous| previous.sequence < sequence),
@@ -268,6 +307,7 @@ impl Items {
         );
         let mut shard_changes = Vec::new();
         for (shard_index, shard) in self.shards.iter_mut().map(|shard| shard.get_mut()).enumerate() {
+            shard.unrecorded_keys = None;
             if !shard.open.is_empty() {
                 let changes = Arc::new(std::mem::take(&mut shard.open));
                 shard.frozen.push((sequence, changes.clone()));
@@ -277,7 +317,7 @@ impl Items {
         let change_count: usize = shard_changes.iter().map(|(_, changes)| changes.len()).sum();
         assert_eq!(change_count, contents.change_count, "change_count differs from the shards");
         let changes = FrozenChanges::new(shard_changes);
-        let frozen = Arc::new(FrozenTransaction { contents, changes, sequence, time });
+        let frozen = Arc::new(FrozenTransaction { contents, changes, sequence, time, intent_number });
         self.frozen.push_back(frozen.clone());
         frozen
     }

@@ -1,6 +1,6 @@
 //! All layers of the items of some inodes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -16,6 +16,8 @@ use super::value::{Value, choose_newer_time};
 #[derive(Default)]
 pub(crate) struct Shard {
     pub(super) open: Changes,
+    /// The keys of `open` that have changed since the last intent record. `None` stands for all of them.
+    pub(super) unrecorded_keys: Option<BTreeSet<Key>>,
     /// Oldest first.
     pub(super) frozen: SmallVec<[(Sequence, Arc<Changes>); 2]>,
     /// What it says about the keys of other shards is meaningless.
@@ -122,7 +124,7 @@ impl Shard {
     /// Adds the change of an operation at `time` to the open transaction. The previous value of a chunk with blocks must be known.
     pub fn apply_change(
         &mut self,
-        (key, change): (Key, Change),
+        (key, mut change): (Key, Change),
         time: Option<HybridTime>,
         growth: &mut TransactionGrowth,
         settings: &Settings,
@@ -141,11 +143,17 @@ impl Shard {
                 growth.released_blocks.extend((!kept_blocks.contains(&block)).then_some(block.reference));
             }
         }
+        change.has_recorded_key =
+            self.unrecorded_keys.is_some() && self.open.get(&key).is_some_and(|open| open.has_recorded_key);
         let deletes_nothing = change.value.is_none()
+            && !change.has_recorded_key
             && self.frozen.iter().rev().find_map(|(_, changes)| changes.get(&key)).map_or_else(
                 || self.committed.get(&key, tick) == Some(None),
                 |frozen| frozen.value.is_none(),
             );
+        if let Some(keys) = &mut self.unrecorded_keys {
+            _ = if deletes_nothing { keys.remove(&key) } else { keys.insert(key.clone()) };
+        }
         let replaced = if deletes_nothing {
             self.open.remove(&key)
         } else {

@@ -68,6 +68,15 @@ impl TransactionHandle {
     }
 }
 
+/// Operations that become durable together: those of an intent record, or those of a transaction after its last record.
+pub(crate) struct OperationBatch<'a> {
+    pub handle: &'a TransactionHandle,
+    pub log: &'a OperationLog,
+    pub has_writes: bool,
+    /// `handle` stands for those records too.
+    pub follows_records: bool,
+}
+
 /// The totals of the transaction that operations write into. Its changes are in the shards.
 #[derive(Default)]
 pub(crate) struct OpenTransaction {
@@ -76,14 +85,36 @@ pub(crate) struct OpenTransaction {
     pub released_blocks: Vec<BlockRef>,
     /// The sum of [`Change::compute_credit`] over the changes.
     pub credit: Credit,
+    /// Of the operations since the last intent record, like `log`.
     pub handle: TransactionHandle,
     /// Set by the first write, even if later writes cancel it.
     pub first_write_time: Option<Duration>,
     pub is_commit_requested: bool,
     pub log: OperationLog,
+    pub has_records: bool,
+    /// Set by the first write since the last intent record.
+    pub has_unrecorded_writes: bool,
+    pub is_sync_requested: bool,
+    /// How many of `released_blocks` are in intent records.
+    pub recorded_block_count: usize,
 }
 
 impl OpenTransaction {
+    /// No record follows the request for a commit, so `handle` then stands for the publication.
+    pub fn needs_record(&self) -> bool {
+        self.is_sync_requested && !self.is_commit_requested
+    }
+
+    pub fn get_batch(&self) -> OperationBatch<'_> {
+        let Self { handle, log, .. } = self;
+        OperationBatch {
+            handle,
+            log,
+            has_writes: self.has_unrecorded_writes,
+            follows_records: self.has_records,
+        }
+    }
+
     /// Approximately the bytes that its commit sends to each store.
     pub fn compute_payload_bytes(&self) -> u64 {
         self.credit.iter().sum()
@@ -110,6 +141,7 @@ impl OpenTransaction {
         let Some(&first_write_time) = growth.first_write_time.get() else { return [0; 3] };
         let growth = std::mem::take(growth);
         self.first_write_time.get_or_insert(first_write_time);
+        self.has_unrecorded_writes = true;
         self.change_count = self.change_count.strict_add_signed(growth.change_count.into_inner() as isize);
         self.released_blocks.extend(growth.released_blocks.into_inner());
         let spent = growth.credit.map(AtomicI64::into_inner);
@@ -200,6 +232,8 @@ pub(crate) struct FrozenTransaction {
     pub changes: FrozenChanges,
     pub sequence: Sequence,
     pub time: HybridTime,
+    /// It supersedes the intent records up to this one. Zero before version 5.
+    pub intent_number: u64,
 }
 
 #[cfg(test)]

@@ -9,7 +9,7 @@ use super::table::Locks;
 use crate::commit::Commits;
 use crate::contexts::BlockedOperations;
 use crate::inodes::{FreeInodes, OpenInodes, RunningInvalidations};
-use crate::items::{Changes, Items};
+use crate::items::{Changes, Durability, Items};
 use crate::keys::{get_retained_mode, is_permitted, join_ranges};
 
 /// A held range that can be given to a requester in `mode` at once. Only [`LockView::check_idle`] creates one, so no predictor
@@ -85,6 +85,10 @@ impl<'a> LockView<'a> {
         self.locks.held().is_held(range, mode)
             && !self.is_revoked(range, mode)
             && self.locks.early_releases().find_blocking_time(range, mode).is_none()
+    }
+
+    pub fn get_durability(&self, range: &KeyRange) -> Durability {
+        self.items.get_durability(range)
     }
 
     pub fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {

@@ -98,7 +98,7 @@ impl Replay {
     /// Takes the logs of the fenced `items`, and closes the gate.
     pub fn new(state: &mut State, fenced_client_id: Option<ClientId>, items: &Items) -> Self {
         let (mut records, mut transactions) = (Vec::new(), Vec::new());
-        for transaction in items.iter_transactions() {
+        for transaction in items.list_batches() {
             let (mut logged, start_index) = (transaction.log.take_records(), records.len());
             if transaction.handle.get_status() != TransactionStatus::Pending {
                 state.process.earlier_answers.add_records(logged);
@@ -111,6 +111,9 @@ impl Replay {
             records.extend(logged);
             match records[start_index..].iter().rposition(Record::has_writes) {
                 Some(index) => transactions.push((transaction.handle.clone(), start_index + index + 1)),
+                None if transaction.follows_records && !transactions.is_empty() => {
+                    transactions.push((transaction.handle.clone(), transactions[transactions.len() - 1].1))
+                }
                 None => transaction.handle.set_outcome(Some(state.process.last_commit_sequence())),
             }
         }

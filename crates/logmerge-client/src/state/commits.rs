@@ -37,16 +37,19 @@ impl State {
         match self.items.frozen().back() {
             _ if self.items.open().first_write_time.is_some() => self.items.open().handle.clone(),
             Some(frozen) => frozen.contents.handle.clone(),
-            None => {
-                let handle = TransactionHandle::default();
-                handle.set_outcome(Some(self.process.last_commit_sequence()));
-                handle
-            }
+            None => self.create_committed_handle(),
         }
+    }
+
+    pub(super) fn create_committed_handle(&self) -> TransactionHandle {
+        let handle = TransactionHandle::default();
+        handle.set_outcome(Some(self.process.last_commit_sequence()));
+        handle
     }
 
     /// Reports the transactions of the pending records up to `last_transaction_number` as committed.
     pub fn confirm_applied_records(&mut self, last_transaction_number: u64) {
+        let mut intent_number = 0;
         for pending in self
             .commits
             .iter_records()
@@ -58,8 +61,10 @@ impl State {
             for frozen in self.items.frozen().iter().take_while(|frozen| frozen.sequence <= pending.sequence)
             {
                 frozen.contents.handle.set_outcome(Some(pending.sequence));
+                intent_number = frozen.intent_number;
             }
         }
+        self.confirm_published_intents(intent_number);
     }
 
     pub fn prefetch_segments(&mut self) {
@@ -82,7 +87,12 @@ impl State {
             return None;
         }
         let sequence = self.process.issue_sequence();
-        Some(self.items.freeze_changes(contents, sequence, self.process.hybrid_clock.get_latest_time()))
+        let intent_number = match self.commits.has_intent_writer {
+            true => self.items.intents_mut().assign_commit_number(!contents.has_unrecorded_writes),
+            false => 0,
+        };
+        let time = self.process.hybrid_clock.get_latest_time();
+        Some(self.items.freeze_changes(contents, sequence, time, intent_number))
     }
 
     /// Sends a record whose blocks are durable. The receiver gets its outcome.

@@ -7,6 +7,7 @@ mod credit;
 mod deadlines;
 mod grants;
 mod hybrid_clock;
+mod intents;
 mod lease;
 mod lock;
 mod operation_log;

@@ -46,6 +46,7 @@ pub(crate) struct ProcessState {
     /// The highest sequence that the client has issued or seen.
     max_sequence: Sequence,
     last_commit_sequence: Sequence,
+    last_intent_sequence: Sequence,
 }
 
 impl ProcessState {
@@ -77,8 +78,13 @@ impl ProcessState {
         self.max_sequence
     }
 
+    /// Of the last commit or acknowledged intent record.
     pub fn last_commit_sequence(&self) -> Sequence {
-        self.last_commit_sequence
+        self.last_commit_sequence.max(self.last_intent_sequence)
+    }
+
+    pub fn record_intent(&mut self, sequence: Sequence) {
+        self.last_intent_sequence = sequence;
     }
 
     pub fn record_commit(&mut self, sequence: Sequence) {
