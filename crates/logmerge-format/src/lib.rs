@@ -8,6 +8,7 @@ mod item_filter;
 mod key;
 mod node;
 mod summary;
+mod usage;
 mod values;
 mod version;
 
@@ -19,6 +20,7 @@ pub use item_filter::*;
 pub use key::*;
 pub use node::*;
 pub use summary::*;
+pub use usage::*;
 pub use values::*;
 pub use version::*;
 

@@ -22,6 +22,8 @@ impl Version {
     pub const FIRST_GATED: Self = Self(4);
     /// The leader publishes the servers' addresses.
     pub const PUBLISHED_ADDRESSES: Self = Self(5);
+    /// Commits carry usage deltas, and inodes have project ids.
+    pub const USAGE: Self = Self(5);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(5);
 

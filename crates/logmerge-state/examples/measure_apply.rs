@@ -146,6 +146,7 @@ impl Workload {
             data_writes: Vec::new(),
             released_blocks: Vec::new(),
             sealed_segments: Vec::new(),
+            usage_deltas: None,
         })
     }
 

@@ -93,6 +93,7 @@ impl Workload {
             data_writes: Vec::new(),
             released_blocks: Vec::new(),
             sealed_segments: Vec::new(),
+            usage_deltas: None,
         });
         let (output, duration) =
             self.apply_command(Command::Commit { client_id: get_client_id(tree_id), record });

@@ -332,6 +332,7 @@ impl ClusterState {
             self.freeze_active_tree(client_id);
         }
         self.extend_tree(tree_id, client_id, record);
+        self.add_usage_deltas(record.usage_deltas.as_ref());
         self.ledger.free_blocks(&self.list_freed_extents(record));
         self.ledger.publish_writes(SegmentKind::Log(tree_id), &record.log_writes);
         self.ledger.publish_writes(SegmentKind::Data, &record.data_writes);

@@ -25,6 +25,7 @@ mod shard_servers;
 #[cfg(test)]
 mod tests;
 mod trees;
+mod usage;
 mod version_1;
 mod version_2;
 mod version_3;
@@ -61,6 +62,7 @@ pub use self::shard_map::ShardLayout;
 pub use self::shard_map::build_next_map;
 pub use self::shard_servers::ShardServers;
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
+pub use self::usage::{MAX_OWNER_COUNT, UsageCommand, UsageCorrection, UsageTotals};
 pub use self::witnesses::WitnessSet;
 
 /// The `tracing` target of the events that the history checker reads.
@@ -160,6 +162,9 @@ pub enum Command {
     /// Replaces the voters' published addresses. Output: `Done`.
     #[serde(with = "VariantSince::<5>")]
     SetServerAddresses(Vec<String>),
+    /// Output: `Done`.
+    #[serde(with = "VariantSince::<5>")]
+    Usage(UsageCommand),
 }
 
 impl Command {
@@ -225,6 +230,8 @@ pub struct ClusterState {
     /// By server index.
     #[serde(with = "FieldSince::<5>")]
     server_addresses: Arc<Vec<String>>,
+    #[serde(with = "FieldSince::<5>")]
+    usage: usage::UsageTable,
 }
 
 impl StateMachine for ClusterState {
@@ -269,7 +276,11 @@ impl StateMachine for ClusterState {
     }
 
     fn raise_version(&mut self, version: Version) {
+        let has_uncounted_inodes = self.version < Version::USAGE && self.commit_count() > 0;
         self.version = self.version.max(version);
+        if has_uncounted_inodes {
+            self.reset_usage();
+        }
         tracing::info!(%version, raft_index = self.applied_index, "raised the cluster version");
     }
 
@@ -350,7 +361,12 @@ impl ClusterState {
             Command::RemoveShardServer(server_id) => self.shard_servers.remove_server(server_id),
             Command::SetShardLayout(layout) => self.set_shard_layout(layout)?,
             Command::SetMergePaused(is_paused) => self.is_merge_paused = is_paused,
-            Command::SetNeedsDiscardFence(is_needed) => self.needs_discard_fence = is_needed,
+            Command::SetNeedsDiscardFence(is_needed) => {
+                // Until their fence, clients compute deltas from the discarded items.
+                if std::mem::replace(&mut self.needs_discard_fence, is_needed) {
+                    self.reset_usage();
+                }
+            }
             Command::SweepLogIndex => self.log_index.tables.request_sweep_step(),
             Command::SetLimits(limits) if limits.max_open_batches < 2 => {
                 return Err(format!("max_open_batches is below 2 (limits={limits:?})"));
@@ -363,6 +379,7 @@ impl ClusterState {
             Command::LockHistory(command) => self.lock_history.apply_command(self.applied_index, command),
             Command::SetWitnessSets(sets) => self.set_witness_sets(sets)?,
             Command::SetServerAddresses(addresses) => self.server_addresses = Arc::new(addresses),
+            Command::Usage(command) => self.apply_usage_command(command)?,
             Command::FinishBlockVerification => self.needs_block_verification = false,
         }
         Ok(Output::Done)

@@ -297,6 +297,7 @@ fn discard_nodes(state: &mut ClusterState, lost_nodes: Vec<LostNode>) {
         };
         tracing::warn!(node = format_node(Some(lost.node)), first_key = %lost.first_key, "lost tree node discarded");
         nodes.insert(lost.node.block.id, lost);
+        state.reset_usage();
     }
 }
 

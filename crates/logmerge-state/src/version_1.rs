@@ -105,6 +105,7 @@ impl From<CommitRecord> for messages::CommitRecord {
             data_writes: record.data_writes,
             released_blocks: record.released_blocks,
             sealed_segments: record.sealed_segments,
+            usage_deltas: None,
         }
     }
 }

@@ -19,7 +19,7 @@ use async_trait::async_trait;
 use logmerge_btree::{TreeOptions, insert_items};
 use logmerge_format::{
     BlockError, BlockRef, BlockWriter, CommitSummary, DataBlock, Item, Key, NodeRef, SegmentId, Sequence,
-    TreeId,
+    TreeId, UsageDeltas, Version,
 };
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, SegmentWrite};
 use logmerge_runtime::Settings;
@@ -111,6 +111,12 @@ impl Commit {
             changes.dedup_by_key(|(key, _)| *key);
         }
         changes
+    }
+
+    fn sum_usage_deltas(&self) -> UsageDeltas {
+        let mut deltas = UsageDeltas::default();
+        self.transactions.iter().for_each(|frozen| deltas.add_deltas(&frozen.contents.usage_deltas));
+        deltas
     }
 
     /// Whether the open transaction may be frozen before this commit has finished.
@@ -430,6 +436,9 @@ impl Committer {
             data_writes: commit.data.writes.get_or_insert(data_writes).clone(),
             released_blocks: released_blocks.chain(&commit.replaced_blocks).copied().collect(),
             sealed_segments: self.unsealed_segments.clone(),
+            usage_deltas: (shared.transport.environment().cluster_version.get_known_version()
+                >= Version::USAGE)
+                .then(|| commit.sum_usage_deltas()),
         }));
         let first_sequence = commit.transactions[0].sequence;
         let record =

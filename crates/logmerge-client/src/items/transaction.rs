@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use logmerge_format::{BlockRef, HybridTime, Key, Sequence};
+use logmerge_format::{BlockRef, HybridTime, Key, Sequence, UsageDeltas};
 use logmerge_rpc::messages::Credit;
 use logmerge_runtime::Settings;
 use parking_lot::Mutex;
@@ -85,6 +85,7 @@ pub(crate) struct OpenTransaction {
     pub released_blocks: Vec<BlockRef>,
     /// The sum of [`Change::compute_credit`] over the changes.
     pub credit: Credit,
+    pub usage_deltas: UsageDeltas,
     /// Of the operations since the last intent record, like `log`.
     pub handle: TransactionHandle,
     /// Set by the first write, even if later writes cancel it.
@@ -144,6 +145,7 @@ impl OpenTransaction {
         self.has_unrecorded_writes = true;
         self.change_count = self.change_count.strict_add_signed(growth.change_count.into_inner() as isize);
         self.released_blocks.extend(growth.released_blocks.into_inner());
+        self.usage_deltas.add_deltas(&growth.usage_deltas.into_inner());
         let spent = growth.credit.map(AtomicI64::into_inner);
         self.credit.iter_mut().zip(spent).for_each(|(bytes, spent)| *bytes = bytes.strict_add_signed(spent));
         spent
@@ -179,6 +181,7 @@ pub(crate) struct SharedGrowth {
     credit: [AtomicI64; 3],
     change_count: AtomicI64,
     released_blocks: Mutex<Vec<BlockRef>>,
+    usage_deltas: Mutex<UsageDeltas>,
     first_write_time: OnceLock<Duration>,
 }
 
@@ -193,6 +196,12 @@ impl SharedGrowth {
             *amount += if *amount == 0 { total.load(Relaxed) } else { total.fetch_add(*amount, Relaxed) };
         }
         growth
+    }
+
+    pub fn add_usage_deltas(&self, deltas: &UsageDeltas) {
+        if !deltas.is_empty() {
+            self.usage_deltas.lock().add_deltas(deltas);
+        }
     }
 
     pub fn has_writes(&self) -> bool {

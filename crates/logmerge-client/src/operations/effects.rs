@@ -63,6 +63,7 @@ impl Operation<'_> {
             shard.apply_change(change, self.time, &mut growth, settings, tick);
         }
         let items = &self.state.items;
+        items.open_growth().add_usage_deltas(&self.usage_deltas);
         items.open_growth().add_growth(growth);
         if items.open_growth().record_write_time(time) && items.open().first_write_time.is_none() {
             self.state.signals.commit_needed.notify_one();

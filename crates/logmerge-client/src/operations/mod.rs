@@ -11,6 +11,7 @@ mod recording;
 pub(crate) mod runner;
 mod sibling_readahead;
 mod splice;
+mod usage;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use logmerge_format::{
     DirectoryTimeValue, FixedValue, HybridTime, InodeNumber, Key, KeyFields, KeyKind, KeyRange,
-    MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp,
+    MAX_KEY_BYTES, MAX_VALUE_BYTES, Timestamp, UsageDeltas,
 };
 use logmerge_rpc::messages::LockMode;
 use smallvec::SmallVec;
@@ -77,6 +78,7 @@ pub struct Operation<'a> {
     pub(crate) has_missed: bool,
     pub(crate) misses: Misses,
     pub(crate) writes: Changes,
+    usage_deltas: UsageDeltas,
     pub(crate) trace: Trace,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     /// From `FreeInodes::take_index`.
@@ -141,7 +143,7 @@ impl Operation<'_> {
     pub fn put(&mut self, key: Key, value: Bytes) -> Result<(), Blocked> {
         assert_plain_key(&key);
         assert!(value.len() <= MAX_VALUE_BYTES, "value is too long (key={key}, length={})", value.len());
-        self.lock_key(&key, LockMode::Exclusive)?;
+        self.lock_and_charge(&key, Some(&value))?;
         self.trace.add_step(Step::Put(key.clone(), value.clone()));
         self.buffer_write(key, Some(value), None);
         Ok(())
@@ -153,7 +155,7 @@ impl Operation<'_> {
         match key.kind() {
             Some(KeyKind::DirectoryTime) => ctime = Some(self.choose_superseding_ctime(&key)?),
             Some(KeyKind::Data) => drop(self.lock_chunk(&key)?),
-            _ => self.lock_key(&key, LockMode::Exclusive)?,
+            _ => self.lock_and_charge(&key, None)?,
         }
         self.trace.add_step(Step::Delete(key.clone()));
         self.buffer_write(key, None, ctime);
@@ -306,6 +308,7 @@ impl<'a> Operation<'a> {
             has_missed: false,
             misses: Misses::default(),
             writes: Changes::new(),
+            usage_deltas: UsageDeltas::default(),
             trace: Trace::default(),
             opened_inodes: SmallVec::new(),
             inode_indexes: SmallVec::new(),

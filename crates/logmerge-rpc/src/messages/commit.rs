@@ -1,6 +1,8 @@
 //! The commit record and its outcome.
 
-use logmerge_format::{BlockRef, CommitSummary, HybridTime, NodeRef, SegmentId, Sequence, TreeId};
+use logmerge_format::{
+    BlockRef, CommitSummary, FieldSince, HybridTime, NodeRef, SegmentId, Sequence, TreeId, UsageDeltas,
+};
 use serde::{Deserialize, Serialize};
 
 use super::SegmentWrite;
@@ -27,6 +29,9 @@ pub struct CommitRecord {
     /// Segments that the client will not write again: full ones and those of failed or refused attempts.
     /// They are sealed after the writes are published. Sealed and unknown ids are ignored.
     pub sealed_segments: Vec<SegmentId>,
+    /// `None` if the client has not known of version 5. From that version on, such a record causes a recount.
+    #[serde(with = "FieldSince::<5>")]
+    pub usage_deltas: Option<UsageDeltas>,
 }
 
 /// A refused record changes nothing but the transaction number. The client writes the same items again, into

@@ -28,6 +28,7 @@ mod shard_map;
 mod shards;
 mod snapshot;
 mod status;
+mod usage;
 mod view;
 
 pub use advisory::*;
@@ -47,4 +48,5 @@ pub use shard_map::*;
 pub use shards::*;
 pub use snapshot::*;
 pub use status::*;
+pub use usage::*;
 pub use view::*;

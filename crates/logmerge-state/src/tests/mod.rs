@@ -102,6 +102,7 @@ impl ClusterState {
             data_writes: Vec::new(),
             released_blocks: Vec::new(),
             sealed_segments: Vec::new(),
+            usage_deltas: None,
         })
     }
 
