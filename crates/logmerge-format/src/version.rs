@@ -24,6 +24,8 @@ impl Version {
     pub const PUBLISHED_ADDRESSES: Self = Self(5);
     /// Commits carry usage deltas, and inodes have project ids.
     pub const USAGE: Self = Self(5);
+    /// Clients may append to intent logs.
+    pub const INTENT_LOG: Self = Self(5);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(5);
 

@@ -147,6 +147,7 @@ impl Workload {
             released_blocks: Vec::new(),
             sealed_segments: Vec::new(),
             usage_deltas: None,
+            last_intent_number: 0,
         })
     }
 

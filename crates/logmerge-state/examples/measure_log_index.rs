@@ -94,6 +94,7 @@ impl Workload {
             released_blocks: Vec::new(),
             sealed_segments: Vec::new(),
             usage_deltas: None,
+            last_intent_number: 0,
         });
         let (output, duration) =
             self.apply_command(Command::Commit { client_id: get_client_id(tree_id), record });

@@ -114,12 +114,15 @@ impl ClusterState {
 
     /// `client_id` is not registered.
     pub fn get_fence_record(&self, client_id: ClientId) -> FenceRecord {
+        let last_intent_number = self.get_last_intent_number(client_id);
         match self.clients.fenced.get(&client_id).copied() {
             None => FenceRecord::Forgotten,
             Some(last_applied_transaction) if self.is_evicted(client_id) => {
-                FenceRecord::Evicted { last_applied_transaction }
+                FenceRecord::Evicted { last_applied_transaction, last_intent_number }
             }
-            Some(last_applied_transaction) => FenceRecord::Expired { last_applied_transaction },
+            Some(last_applied_transaction) => {
+                FenceRecord::Expired { last_applied_transaction, last_intent_number }
+            }
         }
     }
 
@@ -194,6 +197,7 @@ impl ClusterState {
         {
             clients.fenced.remove(&expired_client_id);
             self.evictions.client_ids.remove(&expired_client_id);
+            self.intents.last_numbers.remove(&expired_client_id);
         }
         let raft_index = self.applied_index;
         tracing::info!(target: EVENT_TARGET, event = "fence", raft_index, client_id = client_id.0, last_applied_transaction);
@@ -259,17 +263,32 @@ impl ClusterState {
         }
         self.clients.registered[&client_id].last_outcome = Some((record.transaction_number, outcome));
         if let CommitOutcome::Applied { tree_id } = outcome {
-            self.publish_commit(client_id, tree_id, &record);
-            let CommitRecord { transaction_number, root, sequence, summary, .. } = record;
-            let summary = CommitSummary { entries: summary.entries, sampled_keys: Vec::new() };
-            let rows = Arc::new(log_index::CommitRows { tree_id, root, sequence, summary });
-            self.log_index.insert_commit(&rows);
-            self.changes.record_commit(client_id, transaction_number, rows);
+            self.publish_and_index_commit(client_id, tree_id, record);
         }
         Ok(outcome)
     }
 
-    fn check_commit(&self, client_id: ClientId, record: &CommitRecord) -> Result<CommitOutcome, String> {
+    /// `record` has passed [`Self::check_commit`].
+    pub(super) fn publish_and_index_commit(
+        &mut self,
+        client_id: ClientId,
+        tree_id: TreeId,
+        record: CommitRecord,
+    ) {
+        self.publish_commit(client_id, tree_id, &record);
+        self.intents.raise_last_number(client_id, record.last_intent_number);
+        let CommitRecord { transaction_number, root, sequence, summary, .. } = record;
+        let summary = CommitSummary { entries: summary.entries, sampled_keys: Vec::new() };
+        let rows = Arc::new(log_index::CommitRows { tree_id, root, sequence, summary });
+        self.log_index.insert_commit(&rows);
+        self.changes.record_commit(client_id, transaction_number, rows);
+    }
+
+    pub(super) fn check_commit(
+        &self,
+        client_id: ClientId,
+        record: &CommitRecord,
+    ) -> Result<CommitOutcome, String> {
         let tree_id = match record.base_tree {
             None => TreeId(self.trees.last_tree_id.0 + 1),
             Some(tree_id) if record.base_tree == self.clients.registered[&client_id].active_tree => tree_id,

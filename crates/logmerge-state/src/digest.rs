@@ -48,8 +48,12 @@ fn summarize_output(output: &Output) -> [u64; 2] {
     match *output {
         Output::Done => [0, 0],
         Output::Registered(client_id) => [1, client_id.0],
-        Output::Fenced(FenceRecord::Expired { last_applied_transaction }) => [2, last_applied_transaction],
-        Output::Fenced(FenceRecord::Evicted { last_applied_transaction }) => [3, last_applied_transaction],
+        Output::Fenced(FenceRecord::Expired { last_applied_transaction, .. }) => {
+            [2, last_applied_transaction]
+        }
+        Output::Fenced(FenceRecord::Evicted { last_applied_transaction, .. }) => {
+            [3, last_applied_transaction]
+        }
         Output::Fenced(FenceRecord::Forgotten) => [4, 0],
         Output::Committed(CommitOutcome::Applied { tree_id }) => [5, tree_id.0],
         Output::Committed(CommitOutcome::TreeFinalized) => [6, 0],
@@ -65,6 +69,9 @@ fn summarize_output(output: &Output) -> [u64; 2] {
         Output::ServerId(server_id) => [16, server_id.0],
         Output::Digest(digest) => [17, digest],
         Output::Invalid(_) => [18, 0],
+        Output::IntentSegment(ref segment) => {
+            [19, segment.as_ref().map_or(0, |segment| segment.segment_id.0)]
+        }
     }
 }
 

@@ -12,6 +12,7 @@ use std::ops::Range;
 use imbl::{OrdMap, OrdSet, Vector};
 use logmerge_format::{
     AttemptId, BlockId, BlockRef, ClientId, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId, StoreId,
+    VariantSince,
 };
 pub use logmerge_rpc::messages::SegmentKind;
 use logmerge_rpc::messages::{
@@ -34,6 +35,9 @@ const MAX_READ_BYTES: usize = 1 << 20;
 pub enum Writer {
     Client(ClientId),
     Attempt(AttemptId),
+    /// Its blocks are never published. The stores keep them while the segment is open.
+    #[serde(with = "VariantSince::<5>")]
+    IntentLog(ClientId),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,11 +125,21 @@ impl Ledger {
     /// `segment_count` is clamped to between 1 and [`BATCH_SEGMENTS`].
     pub fn allocate_segments(&mut self, writer: Writer, segment_count: u64) -> SegmentBatch {
         let unused_count = BATCH_SEGMENTS - segment_count.clamp(1, BATCH_SEGMENTS);
+        let batch_index = self.open_batch(writer, SegmentMask::MAX >> unused_count);
+        batch_index * BATCH_SEGMENTS..self.batch_count * BATCH_SEGMENTS - unused_count
+    }
+
+    /// Allocates the next batch, of which only its segment `segment_id` is open.
+    pub(super) fn allocate_segment(&mut self, writer: Writer, segment_id: SegmentId) {
+        self.open_batch(writer, locate_segment(segment_id).1);
+    }
+
+    fn open_batch(&mut self, writer: Writer, open_mask: SegmentMask) -> u64 {
         let batch_index = self.batch_count;
         self.batch_count += 1;
-        self.open_batches.insert(batch_index, Batch { writer, open_mask: SegmentMask::MAX >> unused_count });
+        self.open_batches.insert(batch_index, Batch { writer, open_mask });
         self.batches_by_writer.insert((writer, batch_index));
-        batch_index * BATCH_SEGMENTS..self.batch_count * BATCH_SEGMENTS - unused_count
+        batch_index
     }
 
     /// The skipped segments count as sealed and empty. Each store has to read the whole ledger, and so drops their blocks.

@@ -13,6 +13,7 @@ mod clients;
 mod digest;
 mod feed;
 mod host_state;
+mod intents;
 mod ledger;
 mod limits;
 mod lock_history;
@@ -40,14 +41,15 @@ use logmerge_format::{
 };
 use logmerge_raft::{DeferredChange, ReplayRules, StateMachine};
 use logmerge_rpc::messages::{
-    ClusterMap, CommitOutcome, CommitRecord, FailureScope, FenceRecord, SegmentBatch, ServerId, ShardMap,
-    StoreMembership, View,
+    ClusterMap, CommitOutcome, CommitRecord, FailureScope, FenceRecord, IntentSegment, SegmentBatch,
+    ServerId, ShardMap, StoreMembership, View,
 };
 use serde::{Deserialize, Serialize};
 
 pub use self::digest::DigestVotes;
 pub use self::feed::{EntryChanges, FeedFilter, FeedUpdate, IndexPage, PageRequest, ShardServerState};
 pub use self::host_state::{HostState, Registrations};
+pub use self::intents::{IntentCommand, IntentLog};
 pub use self::ledger::{BATCH_SEGMENTS, Ledger, SegmentKind, WriteError, Writer};
 pub use self::limits::{CutLimit, Limits};
 pub use self::lock_history::{LockGrant, LockHistory, LockHistoryCommand};
@@ -88,7 +90,7 @@ pub enum Command {
         name: String,
         lease: Duration,
     },
-    /// Unregisters the client, freezes its tree and seals its segments. Output: `Fenced`.
+    /// Unregisters the client, freezes its tree and seals its segments. It must have no intent segment. Output: `Fenced`.
     FenceClient {
         client_id: ClientId,
     },
@@ -165,6 +167,8 @@ pub enum Command {
     /// Output: `Done`.
     #[serde(with = "VariantSince::<5>")]
     Usage(UsageCommand),
+    #[serde(with = "VariantSince::<5>")]
+    Intent(IntentCommand),
 }
 
 impl Command {
@@ -193,6 +197,7 @@ pub enum Output {
     Merge(MergeOutput),
     ServerId(ServerId),
     Digest(u64),
+    IntentSegment(Option<IntentSegment>),
     /// The command changed nothing, for this reason.
     Invalid(String),
 }
@@ -232,6 +237,8 @@ pub struct ClusterState {
     server_addresses: Arc<Vec<String>>,
     #[serde(with = "FieldSince::<5>")]
     usage: usage::UsageTable,
+    #[serde(with = "FieldSince::<5>")]
+    intents: intents::IntentLogs,
 }
 
 impl StateMachine for ClusterState {
@@ -317,6 +324,10 @@ impl ClusterState {
             }
             Command::RegisterClient { name, lease } => {
                 return self.register_client(&name, lease).map(Output::Registered);
+            }
+            Command::Intent(command) => return self.apply_intent_command(command),
+            Command::FenceClient { client_id } if !self.get_intent_log(client_id).segments.is_empty() => {
+                return Err(format!("the client has an open intent segment (client_id={client_id})"));
             }
             Command::FenceClient { client_id } => return Ok(self.fence_client(client_id)),
             Command::Commit { client_id, record } => {

@@ -33,6 +33,7 @@ impl ClusterState {
         self.lock_history = Default::default();
         let client_ids: Vec<ClientId> = self.get_clients().map(|(client_id, _)| client_id).collect();
         for client_id in client_ids {
+            // Its unpublished intent records may depend on the lost states.
             self.fence_client(client_id);
         }
         round::apply_command(self, MergeCommand::CloseAllAttempts);

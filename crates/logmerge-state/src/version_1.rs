@@ -106,6 +106,7 @@ impl From<CommitRecord> for messages::CommitRecord {
             released_blocks: record.released_blocks,
             sealed_segments: record.sealed_segments,
             usage_deltas: None,
+            last_intent_number: 0,
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Messages between block clients and stores. Every request is safe to repeat.
 
 use bytes::Bytes;
-use logmerge_format::{BlockId, BlockRef, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId};
+use logmerge_format::{BlockId, BlockRef, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId, VariantSince};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -52,6 +52,25 @@ pub enum StoreRequest {
     FetchChecksums { generation_nonce: u64, ids: Vec<BlockId> },
     /// Servers only. Invalidates the stored blocks that differ from these references. Answered by `Verified`.
     Verify { generation_nonce: u64, blocks: Vec<BlockRef> },
+    #[serde(with = "VariantSince::<5>")]
+    Intent(IntentRequest),
+}
+
+/// `epoch` is that of the segment's opening.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum IntentRequest {
+    /// Answered by `Durable`, unless the segment is sealed or its group has a higher epoch.
+    Append { generation_nonce: u64, epoch: u64, block: Block },
+    /// Servers only. Answered by `Sealed`.
+    Seal { generation_nonce: u64, epoch: u64, segment_id: SegmentId },
+}
+
+/// The intact blocks of an intent segment, to which the store acknowledges no more appends.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct SealedBlocks {
+    pub blocks: Vec<Block>,
+    /// The store has run since the opening and has read every block, so `blocks` has all that it has acknowledged.
+    pub is_complete: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -72,6 +91,8 @@ pub enum StoreResponse {
     /// `None` for a block that is absent, corrupt or unreadable.
     Checksums(Vec<Option<u64>>),
     Verified,
+    #[serde(with = "VariantSince::<5>")]
+    Sealed(SealedBlocks),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]

@@ -439,6 +439,7 @@ impl Committer {
             usage_deltas: (shared.transport.environment().cluster_version.get_known_version()
                 >= Version::USAGE)
                 .then(|| commit.sum_usage_deltas()),
+            last_intent_number: 0,
         }));
         let first_sequence = commit.transactions[0].sequence;
         let record =

@@ -32,6 +32,9 @@ pub struct CommitRecord {
     /// `None` if the client has not known of version 5. From that version on, such a record causes a recount.
     #[serde(with = "FieldSince::<5>")]
     pub usage_deltas: Option<UsageDeltas>,
+    /// With this commit, the changes of every [`IntentRecord`](super::IntentRecord) up to this number are published.
+    #[serde(with = "FieldSince::<5>")]
+    pub last_intent_number: u64,
 }
 
 /// A refused record changes nothing but the transaction number. The client writes the same items again, into

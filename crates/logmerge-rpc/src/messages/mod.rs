@@ -14,6 +14,7 @@ macro_rules! impl_from_variant {
 mod advisory;
 mod changes;
 mod commit;
+mod intents;
 mod ledger;
 mod locks;
 mod merge;
@@ -34,6 +35,7 @@ mod view;
 pub use advisory::*;
 pub use changes::*;
 pub use commit::*;
+pub use intents::*;
 pub use ledger::*;
 pub use locks::*;
 pub use merge::*;

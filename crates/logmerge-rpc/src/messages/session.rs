@@ -11,7 +11,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, InodeGroup, SegmentId, StoreId, TreeId};
+use logmerge_format::{
+    ClientId, FieldSince, HybridTime, InodeGroup, SegmentId, StoreId, TreeId, VariantSince,
+};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -127,6 +129,8 @@ pub enum ClientMessage {
         request_id: RequestId,
         permit: SweepPermit,
     },
+    #[serde(with = "VariantSince::<5>")]
+    Intent(ClientIntentMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -205,18 +209,31 @@ pub enum ServerMessage {
         request_id: RequestId,
         is_valid: bool,
     },
+    #[serde(with = "VariantSince::<5>")]
+    Intent(ServerIntentMessage),
 }
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));
 impl_from_variant!(ServerMessage::Advisory(ServerAdvisoryMessage));
+impl_from_variant!(ClientMessage::Intent(ClientIntentMessage));
+impl_from_variant!(ServerMessage::Intent(ServerIntentMessage));
 
 /// What the cluster remembers of a client that is no longer registered. `last_applied_transaction` is 0 if none applied.
+/// Its intent records up to `last_intent_number` are published, and no later one will be.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum FenceRecord {
     /// Its lease ended, or it closed.
-    Expired { last_applied_transaction: u64 },
+    Expired {
+        last_applied_transaction: u64,
+        #[serde(with = "FieldSince::<5>")]
+        last_intent_number: u64,
+    },
     /// An eviction, a rollback or a discard of lost metadata has given up its uncommitted changes.
-    Evicted { last_applied_transaction: u64 },
+    Evicted {
+        last_applied_transaction: u64,
+        #[serde(with = "FieldSince::<5>")]
+        last_intent_number: u64,
+    },
     /// Any of its outstanding records may have applied.
     Forgotten,
 }
@@ -224,8 +241,16 @@ pub enum FenceRecord {
 impl FenceRecord {
     pub fn get_last_applied_transaction(self) -> Option<u64> {
         match self {
-            Self::Expired { last_applied_transaction } | Self::Evicted { last_applied_transaction } => {
-                Some(last_applied_transaction)
+            Self::Expired { last_applied_transaction, .. }
+            | Self::Evicted { last_applied_transaction, .. } => Some(last_applied_transaction),
+            Self::Forgotten => None,
+        }
+    }
+
+    pub fn get_last_intent_number(self) -> Option<u64> {
+        match self {
+            Self::Expired { last_intent_number, .. } | Self::Evicted { last_intent_number, .. } => {
+                Some(last_intent_number)
             }
             Self::Forgotten => None,
         }

@@ -7,7 +7,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::ClientId;
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{ClientMessage, CommitOutcome, ServerMessage};
+use logmerge_rpc::messages::{
+    ClientIntentMessage, ClientMessage, CommitOutcome, ServerIntentMessage, ServerMessage,
+};
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_state::{ClusterState, Command, Output};
 use tokio::sync::mpsc;
@@ -303,6 +305,13 @@ impl<'a> Stream<'a> {
                     output => Err(output),
                 });
             }
+            ClientMessage::Intent(ClientIntentMessage::OpenSegment { request_id }) => {
+                let position = context.cluster_state.get_committed_position();
+                self.sender.send(
+                    &ServerIntentMessage::SegmentOpened { request_id, segment: None, position }.into(),
+                )?;
+            }
+            ClientMessage::Intent(ClientIntentMessage::CloseSegments { .. }) => {}
             ClientMessage::CheckSweepPermit { request_id, permit } => {
                 self.replies.push(Box::pin(async move {
                     context.leadership.confirm_leadership().await?;

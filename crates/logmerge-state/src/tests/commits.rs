@@ -143,7 +143,7 @@ fn fence_keeps_committed_blocks_and_refuses_later_commands() {
     ] {
         assert_eq!(
             state.apply_next_command(command),
-            Output::Fenced(FenceRecord::Expired { last_applied_transaction: 1 })
+            Output::Fenced(FenceRecord::Expired { last_applied_transaction: 1, last_intent_number: 0 })
         );
     }
     let open_segment_ids = (0..64).filter(|id| state.ledger.get_writer(SegmentId(*id)).is_some());
@@ -165,7 +165,7 @@ fn fence_records_expire_in_fence_order() {
         state.apply_next_command(Command::FenceClient { client_id });
     }
     state.apply_next_command(Command::FenceClient { client_id: CLIENT });
-    let expired = FenceRecord::Expired { last_applied_transaction: 1 };
+    let expired = FenceRecord::Expired { last_applied_transaction: 1, last_intent_number: 0 };
     assert_eq!(
         [1, 3, 4].map(|id| state.get_fence_record(ClientId(id))),
         [expired, FenceRecord::Forgotten, expired]
@@ -185,14 +185,17 @@ fn fence_record_shows_an_eviction_before_or_after_the_fence_and_a_client_without
         let (mut state, _) = create_state();
         steps.iter().for_each(|step| step(&mut state));
         let record = copy_through_snapshot(&state).get_fence_record(CLIENT);
-        assert_eq!(record, FenceRecord::Evicted { last_applied_transaction: 1 });
+        assert_eq!(record, FenceRecord::Evicted { last_applied_transaction: 1, last_intent_number: 0 });
 
         let command = Command::RegisterClient { name: String::new(), lease: Default::default() };
         let Output::Registered(client_id) = state.apply_next_command(command) else {
             panic!("registration failed")
         };
         let output = state.apply_next_command(Command::FenceClient { client_id });
-        assert_eq!(output, Output::Fenced(FenceRecord::Expired { last_applied_transaction: 0 }));
+        assert_eq!(
+            output,
+            Output::Fenced(FenceRecord::Expired { last_applied_transaction: 0, last_intent_number: 0 })
+        );
     }
 }
 

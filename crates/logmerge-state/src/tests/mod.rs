@@ -103,6 +103,7 @@ impl ClusterState {
             released_blocks: Vec::new(),
             sealed_segments: Vec::new(),
             usage_deltas: None,
+            last_intent_number: 0,
         })
     }
 

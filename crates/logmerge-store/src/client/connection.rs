@@ -47,7 +47,7 @@ impl StoreConnection {
 
     /// Has no timeout. A silent store loses its connection within half a lease, and one with a hung disk fails the request.
     pub async fn call(&self, request: &StoreRequest) -> StoreResult {
-        if matches!(request, StoreRequest::Write { .. }) {
+        if matches!(request, StoreRequest::Write { .. } | StoreRequest::Intent(_)) {
             self.rpc_client.require_large_requests();
         }
         let result = self.rpc_client.call(request, Duration::MAX).await;

@@ -2,6 +2,7 @@
 
 mod confirm;
 mod connection;
+mod intents;
 mod read;
 mod replicate;
 mod segment_writer;

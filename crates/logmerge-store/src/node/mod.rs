@@ -5,6 +5,7 @@
 
 mod fetch;
 mod generations;
+mod intents;
 mod maintenance;
 mod missing;
 mod reconcile;
@@ -51,6 +52,9 @@ struct NodeState {
     /// Holds the newest known map, which is at least as new as the registration, and the connections to peers.
     block_client: BlockClient,
     is_registered: AtomicBool,
+    /// Of the map that answered the last registration.
+    registration_epoch: AtomicU64,
+    sealed_segments: Mutex<intents::SealedSegments>,
     /// The highest epoch of any map or write. It is raised before the write reaches `storage`.
     highest_epoch: AtomicU64,
     /// A rollback has been announced or seen since the index was loaded.
@@ -142,6 +146,7 @@ impl NodeState {
         };
         tracing::info!(store_id = self.store_id.0, epoch = map.epoch, capacity_bytes, "store registered");
         let is_index_current = self.observe_epoch(map.epoch).is_ok();
+        self.registration_epoch.store(map.epoch, Ordering::SeqCst);
         self.block_client.install_map(map, min_capacity_bytes);
         self.is_registered.store(is_index_current, Ordering::SeqCst);
     }
@@ -185,6 +190,8 @@ async fn load_state(
         block_client: BlockClient::new(transport.clone(), server_client.clone()),
         server_client,
         is_registered: AtomicBool::new(false),
+        registration_epoch: AtomicU64::new(u64::MAX),
+        sealed_segments: Mutex::default(),
         highest_epoch: AtomicU64::new(0),
         is_index_outdated: AtomicBool::new(false),
         reload_requested: Notify::new(),

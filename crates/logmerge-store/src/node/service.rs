@@ -11,8 +11,8 @@ use tokio::task::JoinSet;
 
 use super::NodeState;
 use crate::protocol::{
-    Block, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest, StoreResponse,
-    StoreResult,
+    Block, IntentRequest, MAX_LISTED_SEGMENTS, MAX_READ_BLOCKS, ReadResult, RequestError, StoreRequest,
+    StoreResponse, StoreResult,
 };
 use crate::storage::BlockStorage;
 
@@ -59,15 +59,7 @@ async fn handle_request(state: &NodeState, role: Role, request: StoreRequest) ->
             state.check_generation(generation_nonce)?;
             let is_epoch_stale = check_write(state, epoch, &blocks)?;
             state.observe_epoch(epoch)?;
-            // A writer cannot tell a long queue from a hung disk, so the store ends its wait.
-            let mut is_disk_hung = state.is_disk_hung.subscribe();
-            tokio::select! {
-                biased;
-                _ = is_disk_hung.wait_for(|is_hung| *is_hung) => {
-                    Err(RequestError::Unavailable("a disk write has not returned for a lease".to_owned()))
-                }
-                result = state.storage.write_blocks(blocks) => result.map(|()| StoreResponse::Durable { is_epoch_stale }),
-            }
+            write_blocks(state, blocks).await.map(|()| StoreResponse::Durable { is_epoch_stale })
         }
         StoreRequest::Confirm { generation_nonce, epoch, segment_id } => {
             check_registration(state)?;
@@ -98,6 +90,10 @@ async fn handle_request(state: &NodeState, role: Role, request: StoreRequest) ->
             };
             state.storage.run_blocking(verify_blocks).await.map(|()| StoreResponse::Verified)
         }
+        StoreRequest::Intent(IntentRequest::Seal { .. }) if role != Role::Server => {
+            Err(RequestError::Invalid(format!("only a server may seal an intent segment (role={role:?})")))
+        }
+        StoreRequest::Intent(request) => super::intents::handle_request(state, request).await,
         StoreRequest::ReadRange { id, bytes } => {
             Ok(StoreResponse::BlockRange(state.storage.read_range(id, bytes).await))
         }
@@ -107,6 +103,18 @@ async fn handle_request(state: &NodeState, role: Role, request: StoreRequest) ->
                 ids.into_iter().map(|id| state.storage.list_intact_blocks(id)).collect(),
             ))
         }
+    }
+}
+
+pub(super) async fn write_blocks(state: &NodeState, blocks: Vec<Block>) -> Result<(), RequestError> {
+    // A writer cannot tell a long queue from a hung disk, so the store ends its wait.
+    let mut is_disk_hung = state.is_disk_hung.subscribe();
+    tokio::select! {
+        biased;
+        _ = is_disk_hung.wait_for(|is_hung| *is_hung) => {
+            Err(RequestError::Unavailable("a disk write has not returned for a lease".to_owned()))
+        }
+        result = state.storage.write_blocks(blocks) => result,
     }
 }
 
@@ -141,7 +149,7 @@ async fn read_blocks(
     Ok(results)
 }
 
-fn check_registration(state: &NodeState) -> Result<(), RequestError> {
+pub(super) fn check_registration(state: &NodeState) -> Result<(), RequestError> {
     if !state.is_registered.load(Ordering::SeqCst) {
         return Err(RequestError::Unavailable("store has not registered yet".to_owned()));
     }

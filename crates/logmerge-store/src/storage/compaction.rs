@@ -115,6 +115,7 @@ impl BlockStorage {
                     result?;
                 }
                 index.remove_blocks(id.segment_id, |block_index| block_index == id.block_index);
+                index.last_damaged_segment = index.last_damaged_segment.max(Some(id.segment_id));
             }
         }
 

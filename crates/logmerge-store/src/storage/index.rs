@@ -23,6 +23,8 @@ pub struct BlockIndex {
     /// Each vector is sorted by block index and is not empty.
     segments: BTreeMap<SegmentId, Vec<IndexEntry>>,
     pub zones: ZoneTable,
+    /// The highest segment of which compaction has removed an unreadable block.
+    pub last_damaged_segment: Option<SegmentId>,
 }
 
 fn search_entries(entries: &[IndexEntry], id: BlockId) -> Result<usize, usize> {
@@ -31,7 +33,7 @@ fn search_entries(entries: &[IndexEntry], id: BlockId) -> Result<usize, usize> {
 
 impl BlockIndex {
     pub fn new(zones: ZoneTable) -> Self {
-        Self { segments: BTreeMap::new(), zones }
+        Self { segments: BTreeMap::new(), zones, last_damaged_segment: None }
     }
 
     pub fn get_entry(&mut self, id: BlockId) -> Option<&mut IndexEntry> {

@@ -278,6 +278,11 @@ impl BlockStorage {
         self.index.lock().list_intact_blocks(segment_id)
     }
 
+    /// Whether a block of the segment may have left the index since the start, although it was not dead.
+    pub fn may_have_lost_blocks(&self, segment_id: SegmentId) -> bool {
+        Some(segment_id) <= self.index.lock().last_damaged_segment
+    }
+
     pub fn find_first_segment(&self, ids: Range<u64>) -> Option<SegmentId> {
         self.index.lock().find_first_segment(ids)
     }
