@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use logmerge_rpc::messages::{
     ClusterStatus, FailureScope, MAX_CLOCK_LEAD, MAX_SEGMENTS_PER_WRITABLE_SEGMENT, NodeKey, NodeKind,
-    REPLICA_COUNT, RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
+    PendingIntentLog, REPLICA_COUNT, RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
 };
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
@@ -33,6 +33,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         );
     }
     problems.extend(describe_store_outage(status));
+    problems.extend(status.pending_intent_logs.iter().map(describe_pending_intent_log));
     for client in &status.blocking_clients {
         problems.push(format!(
             "Client {} ({}) has kept other clients waiting for {:.0} s. {} Check that it is running and reaches the \
@@ -194,6 +195,22 @@ fn describe_store_outage(status: &ClusterStatus) -> Option<String> {
     } else {
         return None;
     })
+}
+
+fn describe_pending_intent_log(log: &PendingIntentLog) -> String {
+    let stores = Vec::from_iter(log.stores.iter().map(ToString::to_string)).join(", ");
+    let advice = match &log.seal_error {
+        Some(error) => format!(
+            "It keeps its locks until the leader has published them: {error}. Start those stores, on an empty data directory \
+             only if the disk is lost."
+        ),
+        None => format!("If this lasts, check that it reaches the stores, or evict it. {STORE_WARNING}"),
+    };
+    format!(
+        "Client {} ({}) may have synced changes that are only in its intent log, on stores {stores}. {advice}",
+        log.client_id,
+        log.client_name.escape_debug()
+    )
 }
 
 fn describe_refusal(reason: &str) -> String {
@@ -407,6 +424,11 @@ mod tests {
             "client 0 () could not reach",
         );
         assert_problem(|status| status.store_partitions.push(Default::default()), "unreachable for client 0");
+        assert_problem(|status| status.pending_intent_logs.push(Default::default()), "or evict it");
+        assert_problem(
+            |status| status.pending_intent_logs.push_mut(Default::default()).seal_error = Some("EIO".into()),
+            "EIO. Start those stores",
+        );
         assert_problem(|status| status.space.capacity_bytes = 1000, "add a store");
         assert_problem(|status| status.backlog.trees = 7000, "throttled");
         assert_problem(|status| status.backlog.index_bytes = 1 << 40, "has reached log_index_limit");

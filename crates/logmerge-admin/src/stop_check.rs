@@ -37,6 +37,11 @@ fn check_remaining_stores(
         "not safe to stop: neither most witnesses nor half of the stores would remain (witnesses={:?})",
         Vec::from_iter(status.witnesses.iter().map(|id| id.0))
     );
+    ensure!(
+        status.pending_intent_logs.is_empty(),
+        "not safe to stop: the intent logs of some clients may lack a replica (client_ids={:?})",
+        Vec::from_iter(status.pending_intent_logs.iter().map(|log| log.client_id.0))
+    );
     Ok(())
 }
 

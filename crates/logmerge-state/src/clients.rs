@@ -367,6 +367,7 @@ impl ClusterState {
         let client = &mut clients.registered[&client_id];
         client.active_tree = Some(tree_id);
         let is_consecutive = record.transaction_number == client.last_applied_transaction + 1;
+        let is_seal = record.transaction_number == client.last_applied_transaction;
         client.applied_run_length = if is_consecutive { client.applied_run_length + 1 } else { 1 };
         client.last_applied_transaction = record.transaction_number;
         tracing::debug!(
@@ -379,6 +380,7 @@ impl ClusterState {
             sequence = record.sequence,
             log_segment_ids = ?record.log_writes.iter().map(|write| write.segment_id.0).collect::<Vec<_>>(),
             released_block_count = record.released_blocks.len(),
+            is_seal,
         );
     }
 }

@@ -1,7 +1,7 @@
 //! The open segments of the clients' intent logs, and how far each log is published. See `docs/internals/intent-log.md`.
 //!
 //! 1. A client with an open segment is fenced only by [`IntentCommand::PublishAndFence`], or by a rollback.
-//! 2. The segments of a fenced client stay open in the ledger until a later `CloseSegments`, which the leader proposes when the
+//! 2. The segments of a fenced client stay open in the ledger until a later `FreeSegments`, which the leader proposes when the
 //!    witnesses have the fence.
 
 use std::collections::BTreeSet;
@@ -13,7 +13,7 @@ use logmerge_rpc::messages::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{BATCH_SEGMENTS, ClusterState, EVENT_TARGET, Output, Writer};
+use crate::{BATCH_SEGMENTS, ClusterState, Output, Writer};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum IntentCommand {
@@ -21,6 +21,8 @@ pub enum IntentCommand {
     OpenSegment { client_id: ClientId, excluded_stores: BTreeSet<StoreId> },
     /// Frees the client's segments below `end_id`, if its log is published up to `last_record_number`. Output: `Done`.
     CloseSegments { client_id: ClientId, end_id: SegmentId, last_record_number: u64 },
+    /// Frees the segments of a fenced client. Output: `Done`.
+    FreeSegments(ClientId),
     /// Applies `record`, which has the unpublished records of `sealed_log`, and fences the client. It is invalid if the client's log
     /// is no longer `sealed_log`. Output: `Fenced`, or `Committed` if `record` is refused.
     PublishAndFence { client_id: ClientId, sealed_log: IntentLog, record: Option<Box<CommitRecord>> },
@@ -70,6 +72,11 @@ impl ClusterState {
         self.intents.segments.iter().map(|((client_id, _), segment)| (*client_id, segment))
     }
 
+    /// Whether a registered client has an open segment, and so may have unpublished records.
+    pub fn has_open_intent_logs(&self) -> bool {
+        self.iterate_intent_segments().any(|(client_id, _)| self.is_registered(client_id))
+    }
+
     /// Whether a store of `segment` may have lost its disk or left its group since the opening.
     pub fn is_intent_segment_stale(&self, segment: &IntentSegment) -> bool {
         segment.epoch < self.cluster_map().get_group(segment.segment_id).epoch
@@ -77,7 +84,14 @@ impl ClusterState {
 
     pub(crate) fn apply_intent_command(&mut self, command: IntentCommand) -> Result<Output, String> {
         match command {
+            IntentCommand::FreeSegments(client_id) => {
+                if !self.is_registered(client_id) {
+                    self.close_intent_segments(client_id, SegmentId(u64::MAX));
+                }
+                Ok(Output::Done)
+            }
             IntentCommand::OpenSegment { client_id, .. }
+            | IntentCommand::CloseSegments { client_id, .. }
             | IntentCommand::PublishAndFence { client_id, .. }
                 if !self.is_registered(client_id) =>
             {
@@ -122,7 +136,7 @@ impl ClusterState {
         Some(segment)
     }
 
-    pub(crate) fn close_intent_segments(&mut self, client_id: ClientId, end_id: SegmentId) {
+    fn close_intent_segments(&mut self, client_id: ClientId, end_id: SegmentId) {
         for IntentSegment { segment_id, .. } in self.get_intent_log(client_id).segments {
             if segment_id < end_id {
                 self.intents.segments.remove(&(client_id, segment_id));
@@ -147,14 +161,6 @@ impl ClusterState {
             let record = CommitRecord { transaction_number, base_tree: None, ..*record };
             let outcome = self.check_commit(client_id, &record)?;
             let CommitOutcome::Applied { tree_id } = outcome else { return Ok(Output::Committed(outcome)) };
-            tracing::info!(
-                target: EVENT_TARGET,
-                event = "seal",
-                raft_index = self.applied_index,
-                client_id = client_id.0,
-                first_intent_number = log.last_intent_number + 1,
-                last_intent_number = record.last_intent_number,
-            );
             self.enforce_cut_limit(&record);
             self.publish_and_index_commit(client_id, tree_id, record);
         }

@@ -22,6 +22,9 @@ pub enum EventKind {
         sequence: u64,
         #[serde(deserialize_with = "parse_id_list")]
         log_segment_ids: Vec<u64>,
+        /// The commit publishes intent records just before a fence, and repeats the last transaction number.
+        #[serde(default)]
+        is_seal: bool,
     },
     Fence {
         client_id: u64,
@@ -165,7 +168,14 @@ impl<'a> Replay<'a> {
                 self.client_names.insert(client_id, name);
                 self.client_events.entry(name).or_default().last_register_time = time;
             }
-            EventKind::Commit { client_id, transaction_number, tree_id, sequence, ref log_segment_ids } => {
+            EventKind::Commit {
+                client_id,
+                transaction_number,
+                tree_id,
+                sequence,
+                ref log_segment_ids,
+                is_seal,
+            } => {
                 require(
                     tree_id > self.last_finalized_tree_id,
                     CommitOrder,
@@ -183,7 +193,10 @@ impl<'a> Replay<'a> {
                     return require(false, CommitOrder, "commit of a fenced or unregistered client applied");
                 };
                 let previous = client.last_commit.replace((transaction_number, sequence));
-                let is_ordered = previous.is_none_or(|last| last.0 < transaction_number && last.1 < sequence);
+                let is_ordered = previous.is_none_or(|last| {
+                    last.1 < sequence
+                        && if is_seal { last.0 == transaction_number } else { last.0 < transaction_number }
+                });
                 require(is_ordered, CommitOrder, "transaction number or sequence does not increase");
             }
             EventKind::Fence { client_id, last_applied_transaction } => {

@@ -1,5 +1,7 @@
 //! The records of a client's intent log, and the messages about its segments. See `docs/internals/intent-log.md`.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use logmerge_format::{
     BlockRef, ClientId, FormatError, HybridTime, Item, SegmentId, Sequence, StoreId, UsageDeltas, Version,
@@ -17,6 +19,8 @@ pub const MAX_INTENT_SEGMENT_BYTES: usize = 1 << 20;
 pub const MAX_INTENT_SEGMENT_BLOCKS: u32 = 4096;
 /// For each client.
 pub const MAX_OPEN_INTENT_SEGMENTS: usize = 4;
+/// In a status.
+pub const MAX_PENDING_INTENT_LOGS: usize = 10;
 
 /// The changes of a client since its previous record or commit. It references no unpublished data block.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -74,4 +78,15 @@ pub enum ServerIntentMessage {
     SegmentOpened { request_id: RequestId, segment: Option<IntentSegment>, position: RaftPosition },
     /// Asks the client to commit and to close its segments below `end_id`, also those that it does not know. It is repeated.
     RevokeSegments { end_id: SegmentId },
+}
+
+/// A log whose records may have lost a replica, or whose seal has failed.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PendingIntentLog {
+    pub client_id: ClientId,
+    pub client_name: String,
+    /// Of its open segments.
+    pub stores: BTreeSet<StoreId>,
+    /// Why the client cannot be fenced yet.
+    pub seal_error: Option<String>,
 }

@@ -14,7 +14,7 @@ pub const MAX_CLIENT_REFUSALS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
-    /// Every server, shard server and store is up and has caught up, and no client is overdue.
+    /// Every server, shard server and store is up and has caught up, no client is overdue, and no intent log is pending.
     pub healthy: bool,
     /// A server index.
     pub leader: Option<u32>,
@@ -65,6 +65,8 @@ pub struct ClusterStatus {
     pub outdated_file_count: u64,
     #[serde(with = "FieldSince::<5>")]
     pub outdated_files: Vec<OutdatedFile>,
+    #[serde(with = "FieldSince::<5>")]
+    pub pending_intent_logs: Vec<super::PendingIntentLog>,
 }
 
 /// The stores that fail together, from the fewest to the most.

@@ -126,6 +126,10 @@ impl Leader {
         self.store_health.lock().get(&store_id).is_some_and(StoreHealth::is_up)
     }
 
+    pub fn is_store_writable(&self, store_id: StoreId) -> bool {
+        self.store_health.lock().get(&store_id).is_some_and(|health| !health.may_delay_writes())
+    }
+
     pub fn record_store_report(&self, report: StoreReport, state: &ClusterState) {
         self.sessions.reference_clock().record_store_time(report.store_id, report.wall_time_nanos);
         let ledger_version = state.ledger.version();

@@ -294,6 +294,7 @@ impl Node {
                 leader.roster.monitor_members(),
                 leader.shards.maintain_map(),
                 leader.repair_placement(),
+                leader.sessions.maintain_intent_logs(|store_id| leader.is_store_writable(store_id)),
                 leader.verify_blocks(),
                 leader.publish_server_addresses(),
                 leader.monitor_server_lag(),

@@ -1,5 +1,6 @@
 //! Proposes the placement changes that follow from store reports and from an administrator's requests.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use logmerge_format::StoreId;
@@ -54,6 +55,15 @@ fn plan_changes(state: &ClusterState, reports: StoreReports, group_sizes: &[u64]
         // A leaving store may have the only copies that match their references.
         changes.retain(|change| !matches!(change, PlacementChange::FinishMove { .. }));
     }
+    // A leaving store keeps the records of an intent segment, which no other store copies.
+    let stale_segments =
+        state.iterate_intent_segments().filter(|(_, segment)| state.is_intent_segment_stale(segment));
+    let group_indexes = BTreeSet::from_iter(
+        stale_segments.map(|(_, segment)| state.cluster_map().get_group_index(segment.segment_id)),
+    );
+    changes.retain(
+        |change| !matches!(change, PlacementChange::FinishMove { group_index } if group_indexes.contains(group_index)),
+    );
     changes
 }
 

@@ -219,14 +219,7 @@ impl Leader {
             }
             ServerRequest::Snapshot { snapshot_id, request } => {
                 self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
-                let mut snapshots = self.held_snapshots.lock();
-                let state = self.leadership.read(ClusterState::clone_without_log_index);
-                ServerResponse::Snapshot(snapshots.handle_request(
-                    snapshot_id,
-                    request,
-                    state,
-                    self.lease(),
-                )?)
+                ServerResponse::Snapshot(self.handle_snapshot_request(snapshot_id, request).await?)
             }
             ServerRequest::Worker(request) => {
                 ServerResponse::Worker(self.merge_scheduler.handle_request(request).await?)

@@ -14,6 +14,7 @@ use logmerge_rpc::messages::{
 };
 use tokio::time::Instant;
 
+use super::Leader;
 use crate::ClusterState;
 
 const MAX_SNAPSHOT_COUNT: usize = 8;
@@ -33,9 +34,26 @@ pub(super) struct HeldSnapshots {
     outdated_stores: BTreeSet<StoreId>,
 }
 
+impl Leader {
+    /// A commit may depend on another client's intent record. So a snapshot is taken while there is no unpublished one.
+    pub(super) async fn handle_snapshot_request(
+        &self,
+        snapshot_id: u64,
+        request: SnapshotRequest,
+    ) -> Result<SnapshotResponse, ServerError> {
+        let try_handle_request = || {
+            let mut snapshots = self.held_snapshots.lock();
+            let state = self.leadership.read(ClusterState::clone_without_log_index);
+            let must_wait = matches!(request, SnapshotRequest::Create) && state.has_open_intent_logs();
+            (!must_wait).then(|| snapshots.handle_request(snapshot_id, request.clone(), state, self.lease()))
+        };
+        self.sessions.retry_without_intent_logs(try_handle_request).await
+    }
+}
+
 impl HeldSnapshots {
     /// `state` must have been read while this table was locked.
-    pub fn handle_request(
+    fn handle_request(
         &mut self,
         snapshot_id: u64,
         request: SnapshotRequest,

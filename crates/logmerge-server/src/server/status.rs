@@ -137,7 +137,9 @@ impl Leader {
         for partition in &mut status.store_partitions {
             partition.client_name.extend(find_name(partition.client_id));
         }
-        status.healthy = status.blocking_clients.iter().all(|client| !client.overdue)
+        status.pending_intent_logs = self.sessions.list_pending_intent_logs(state);
+        status.healthy = status.pending_intent_logs.is_empty()
+            && status.blocking_clients.iter().all(|client| !client.overdue)
             && status.servers.iter().all(|server| server.caught_up)
             && status.shard_servers.iter().all(|server| {
                 matches!(server.condition, ServerCondition::Ready | ServerCondition::Unreachable)

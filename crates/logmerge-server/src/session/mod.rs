@@ -1,6 +1,7 @@
 //! Client sessions for one term as leader: leases, commits, credit and advisory locks.
 
 mod admission;
+mod intents;
 mod lease;
 pub(crate) mod receive_progress;
 mod reference_clock;
@@ -49,6 +50,7 @@ struct Context {
     cluster_state: StateReader<ClusterState>,
     shards: Arc<ShardCoordinator>,
     witnesses: Arc<Witnesses>,
+    intents: intents::Intents,
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
     lock_history_update_needed: Notify,
@@ -139,9 +141,9 @@ impl Context {
 
     /// The client's locks are freed only after the fence applies, since its last commit may precede the fence.
     async fn fence_client(&self, client_id: ClientId) -> Result<(), NotLeader> {
-        let output = self.leadership.propose(Command::FenceClient { client_id }).await?;
-        let Output::Fenced(record) = output else { unreachable!("FenceClient returned {output:?}") };
+        let record = self.seal_and_fence(client_id).await?;
         self.shards.notify_fence();
+        self.wait_until_seal_is_recorded(client_id).await?;
         self.leases.lock().remove(&client_id);
         self.update_state(|state| state.remove_client(client_id, record));
         Ok(())
@@ -272,6 +274,7 @@ impl SessionService {
             cluster_state: leadership.state().clone(),
             shards,
             witnesses,
+            intents: intents::Intents::new(&server.transport, leadership.generation_nonce()),
             leases: Mutex::default(),
             lock_history_update_needed: Notify::new(),
             registration_lock: tokio::sync::RwLock::default(),

@@ -499,6 +499,12 @@ impl SoftState {
         self.broadcast_message(&ServerMessage::ShardMap(map));
     }
 
+    pub fn send_message(&self, client_id: ClientId, message: ServerMessage) {
+        if let Some(client) = self.clients.get(&client_id) {
+            client.send_message(message);
+        }
+    }
+
     pub fn broadcast_message(&self, message: &ServerMessage) {
         self.clients.values().for_each(|client| client.send_message(message.clone()));
     }

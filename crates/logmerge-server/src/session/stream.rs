@@ -7,11 +7,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use logmerge_format::ClientId;
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{
-    ClientIntentMessage, ClientMessage, CommitOutcome, ServerIntentMessage, ServerMessage,
-};
+use logmerge_rpc::messages::{ClientIntentMessage, ClientMessage, CommitOutcome, ServerMessage};
 use logmerge_rpc::{StreamReceiver, StreamSender};
-use logmerge_state::{ClusterState, Command, Output};
+use logmerge_state::{ClusterState, Command, IntentCommand, Output};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -60,6 +58,9 @@ pub(super) async fn serve_stream(
             {
                 return;
             }
+            if context.wait_until_seal_is_recorded(client_id).await.is_err() {
+                return;
+            }
             ServerMessage::Fenced(record)
         }
         StreamError::Protocol(reason) => {
@@ -71,7 +72,7 @@ pub(super) async fn serve_stream(
     let _ = stream.sender.send(&last_message);
 }
 
-fn convert_refusal(output: Output) -> StreamError {
+pub(super) fn convert_refusal(output: Output) -> StreamError {
     match output {
         Output::Fenced(_) => StreamError::Fenced,
         Output::Invalid(reason) => StreamError::Protocol(reason),
@@ -306,12 +307,13 @@ impl<'a> Stream<'a> {
                 });
             }
             ClientMessage::Intent(ClientIntentMessage::OpenSegment { request_id }) => {
-                let position = context.cluster_state.get_committed_position();
-                self.sender.send(
-                    &ServerIntentMessage::SegmentOpened { request_id, segment: None, position }.into(),
-                )?;
+                self.replies.push(context.open_intent_segment(client_id, request_id).boxed());
             }
-            ClientMessage::Intent(ClientIntentMessage::CloseSegments { .. }) => {}
+            ClientMessage::Intent(ClientIntentMessage::CloseSegments { end_id, last_record_number }) => {
+                let command = IntentCommand::CloseSegments { client_id, end_id, last_record_number };
+                // The stream does not wait for the output. A refusal leaves the segments to the seal.
+                drop(context.leadership.propose(Command::Intent(command)));
+            }
             ClientMessage::CheckSweepPermit { request_id, permit } => {
                 self.replies.push(Box::pin(async move {
                     context.leadership.confirm_leadership().await?;
