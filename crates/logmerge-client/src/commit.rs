@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use logmerge_format::{Item, KeyRange, SegmentId, Sequence, TreeId};
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome};
@@ -38,8 +39,8 @@ pub(crate) struct Commits {
     free_segments: VecDeque<SegmentId>,
     last_commit_tick: u64,
     last_finalized_tree: Option<TreeId>,
-    /// Whether a task answers the requests for a sync.
-    pub has_intent_writer: bool,
+    /// The shortest recent time from a record to its outcome.
+    pub min_record_latency: Duration,
 }
 
 impl Commits {

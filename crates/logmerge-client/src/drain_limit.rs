@@ -37,10 +37,13 @@ impl DrainLimit {
         self.record_latencies.push_back(latency);
     }
 
+    pub fn get_min_record_latency(&self) -> Duration {
+        self.record_latencies.iter().min().copied().unwrap_or_default()
+    }
+
     /// Records that the blocks of `size_bytes` of changes became durable in `duration`. Returns the new limit.
     pub fn add_write(&mut self, size_bytes: u64, duration: Duration) -> u64 {
-        let target_duration =
-            TRANSFER_DURATION + self.record_latencies.iter().min().copied().unwrap_or_default();
+        let target_duration = TRANSFER_DURATION + self.get_min_record_latency();
         let scaled_bytes = (size_bytes as f64 * target_duration.div_duration_f64(duration)) as u64;
         if duration <= target_duration {
             self.limit_bytes = self.limit_bytes.max(scaled_bytes.min(MAX_GROWTH_FACTOR * size_bytes));

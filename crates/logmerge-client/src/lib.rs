@@ -29,6 +29,7 @@ mod error;
 mod external_cache;
 mod inode_uses;
 mod inodes;
+mod intent_segments;
 mod items;
 mod keys;
 mod listener;

@@ -22,6 +22,8 @@ pub(crate) struct ClientMetrics {
     pub pipelined_commits: Counter,
     pub committed_items: Counter,
     pub commit_retries: Counter,
+    pub intent_records: Counter,
+    pub intent_failures: Counter,
     pub streams: Counter,
     pub shard_streams: Counter,
     pub pinned_lock_requests: Counter,
@@ -75,6 +77,11 @@ impl ClientMetrics {
             ),
             committed_items: register("client_committed_items", "Items committed, delete markers included"),
             commit_retries: register("client_commit_retries", "Commit attempts that failed or were refused"),
+            intent_records: register("client_intent_records", "Intent records that all their stores have"),
+            intent_failures: register(
+                "client_intent_failures",
+                "Intent records that failed or were slower than a commit",
+            ),
             streams: register("client_streams", "Session streams opened"),
             shard_streams: register("client_shard_streams", "Streams opened to lock shards"),
             pinned_lock_requests: register(

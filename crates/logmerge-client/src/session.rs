@@ -17,6 +17,7 @@ const MAX_OUTSTANDING_REQUESTS: usize = 4096;
 pub(crate) enum PendingRequest {
     Advisory(AdvisoryAction, AdvisoryLock, oneshot::Sender<Option<AdvisoryLock>>),
     Segments,
+    IntentSegment,
     InodeGroup,
     SweepPermit(oneshot::Sender<bool>),
 }

@@ -233,12 +233,18 @@ impl FileSystem {
     /// Fails with `EIO`, once, if a fence discarded a change of this [`Caller`] since its previous commit, or one of its uid
     /// since the last [`resume`](Self::resume). Tasks that share a client and commit independently must each use [`with_caller`](Self::with_caller).
     pub async fn commit(&self) -> Result<Sequence> {
-        self.commit_and_report_loss(None).await
+        self.report_loss(self.shared.client.commit().await, None)
     }
 
-    /// `fsync`: like [`commit`](Self::commit), and also fails, once, if anybody's change to `inode` was lost.
+    /// Like [`commit`](Self::commit), but faster for a few changes: it may leave them in this client's intent log, where they are as
+    /// durable, and which the next commit supersedes.
+    pub async fn sync(&self) -> Result<Sequence> {
+        self.report_loss(self.shared.client.sync().await, None)
+    }
+
+    /// `fsync`: like [`sync`](Self::sync), and also fails, once, if anybody's change to `inode` was lost.
     pub async fn sync_inode(&self, inode: InodeNumber) -> Result<Sequence> {
-        self.commit_and_report_loss(Some(inode)).await
+        self.report_loss(self.shared.client.sync().await, Some(inode))
     }
 
     /// `syncfs`: like [`commit`](Self::commit), and also fails, once, if anybody's change was lost.
@@ -247,8 +253,11 @@ impl FileSystem {
         self.shared.losses.report_loss_to_syncfs().and(result)
     }
 
-    async fn commit_and_report_loss(&self, inode: Option<InodeNumber>) -> Result<Sequence> {
-        let result = self.shared.client.commit().await;
+    fn report_loss(
+        &self,
+        result: std::result::Result<Sequence, logmerge_client::ClientError>,
+        inode: Option<InodeNumber>,
+    ) -> Result<Sequence> {
         self.shared.losses.report_loss(self.caller, inode)?;
         Ok(result?)
     }

@@ -28,6 +28,12 @@ pub struct LockTimeouts {
     pub overdue_revocation_timeout: Duration,
     /// 7.5 s: a failed load shows for this long that the stores are unreachable. Such loads are retried more often.
     pub load_failure_window: Duration,
+    /// 50 ms: the least time after which a commit competes with an intent record.
+    pub slow_intent_timeout: Duration,
+    /// 1 s: the first delay of a request for an intent segment, after a refusal or repeated failures.
+    pub intent_retry_delay: Duration,
+    /// 10 s: a client without a sync closes its intent segments.
+    pub idle_intent_timeout: Duration,
 
     /// 1 s: between lease renewals, and between checks for stalled stores.
     pub renewal_period: Duration,
@@ -86,6 +92,9 @@ impl Settings {
             contention_window: commit_interval * 2,
             overdue_revocation_timeout: lease / 2,
             load_failure_window: lease * 3 / 4,
+            slow_intent_timeout: lease / 200,
+            intent_retry_delay: lease / 10,
+            idle_intent_timeout: lease,
 
             renewal_period: lease / 10,
             connect_timeout: lease / 10,

@@ -50,6 +50,8 @@ pub struct Settings {
     pub inline_data_limit: ByteSize,
     /// Bytes written to a log tree at which its client starts a new one.
     pub log_tree_limit: ByteSize,
+    /// Most changes that a sync writes as an intent record instead of a commit. Zero disables the intent log.
+    pub intent_record_limit: ByteSize,
 
     /// Uncompressed size of a log tree node.
     pub log_node_size: ByteSize,
@@ -137,6 +139,7 @@ impl Default for Settings {
             view_names: 4096,
             inline_data_limit: ByteSize::kib(4),
             log_tree_limit: ByteSize::mib(64),
+            intent_record_limit: ByteSize(0),
 
             log_node_size: ByteSize::kib(4),
             main_leaf_size: ByteSize::kib(32),
@@ -195,6 +198,7 @@ impl Settings {
             block_cache_size: kib(0)..=gib(1024),
             inline_data_limit: kib(0)..=kib(32),
             log_tree_limit: kib(1)..=gib(16),
+            intent_record_limit: kib(0)..=kib(96),
             log_node_size: ByteSize(256)..=kib(64),
             main_leaf_size: ByteSize(256)..=kib(64),
             main_parent_size: ByteSize(256)..=kib(64),

@@ -29,7 +29,7 @@ pub async fn run_and_commit<T>(
     request: impl Future<Output = logmerge_fs::Result<T>>,
 ) -> logmerge_fs::Result<T> {
     let output = request.await?;
-    delay_abort(abort_token.run_until_cancelled(caller.commit())).await.transpose()?;
+    delay_abort(abort_token.run_until_cancelled(caller.sync())).await.transpose()?;
     Ok(output)
 }
 

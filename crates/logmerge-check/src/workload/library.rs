@@ -102,7 +102,7 @@ impl Backend for LibraryBackend {
     }
 
     async fn commit_changes(&mut self) -> SystemResult {
-        map_to_errno(self.client.commit()).await.map(drop)
+        map_to_errno(self.client.sync()).await.map(drop)
     }
 
     async fn resume_changes(&mut self) -> SystemResult {

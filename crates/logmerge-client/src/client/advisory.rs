@@ -159,7 +159,7 @@ impl Client {
     /// A replay could otherwise repeat a change that was made under the lock while the next holder relies on it.
     async fn commit_before_release(&self) {
         // `fsync` and the refusal of the uid report a loss.
-        self.commit().await.ok();
+        self.sync().await.ok();
     }
 
     /// Sends nothing if the owner holds no lock in the range. Waits for no other request, since confirmations wait for releases.

@@ -172,6 +172,7 @@ impl Client {
                 if state.process.lifecycle() == Lifecycle::Draining {
                     state.advance_lifecycle(Lifecycle::Unregistering);
                     state.shards.announce_close();
+                    state.retire_idle_intent_segments();
                     state.send(ClientMessage::Close);
                 }
                 (state.process.lifecycle() == Lifecycle::Closed).then_some(())

@@ -392,7 +392,7 @@ impl Committer {
     async fn write_and_send_record(&mut self, commit: &mut Commit) -> Result<SentRecord, BlockError> {
         let shared = self.shared.clone();
         let settings = shared.settings();
-        let &FrozenTransaction { sequence, time, .. } = commit.get_last_transaction();
+        let &FrozenTransaction { sequence, time, intent_number, .. } = commit.get_last_transaction();
         let mut data = std::mem::take(&mut commit.data);
         let (start_time, needs_data_writes) = (Instant::now(), data.writes.is_none());
         let changes = commit.list_changes();
@@ -439,12 +439,13 @@ impl Committer {
             usage_deltas: (shared.transport.environment().cluster_version.get_known_version()
                 >= Version::USAGE)
                 .then(|| commit.sum_usage_deltas()),
-            last_intent_number: 0,
+            last_intent_number: intent_number,
         }));
         let first_sequence = commit.transactions[0].sequence;
         let record =
             PendingRecord { message, transaction_number, first_sequence, sequence, items: items.clone() };
         let (mut state, send_time) = (shared.state.lock(), Instant::now());
+        state.commits.min_record_latency = self.drain_limit.get_min_record_latency();
         if needs_data_writes {
             let payload_bytes =
                 commit.transactions.iter().map(|frozen| frozen.contents.compute_payload_bytes()).sum();

@@ -23,6 +23,7 @@ impl FenceRecovery {
         let mut state = shared.state.lock();
         let client_id = state.session.client_id();
         state.confirm_applied_records(record.get_last_applied_transaction().unwrap_or(0));
+        state.confirm_published_intents(record.get_last_intent_number().unwrap_or(0));
         let items = state.reset_registration();
         let replay = match &mut self.replay {
             Some(replay) => {

@@ -4,6 +4,7 @@ mod commits;
 mod committed_items;
 mod fence;
 mod hosts;
+mod intents;
 mod listener_calls;
 mod rejoin;
 mod session;

@@ -18,6 +18,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::commits::run_commits;
 use super::fence::FenceRecovery;
 use super::hosts::maintain_connections;
+use super::intents::run_intent_appends;
 use super::rejoin::wait_for_stores;
 use super::store_probes::report_unreachable_stores;
 use super::store_stall::report_store_stalls;
@@ -177,6 +178,7 @@ pub(crate) async fn run_session(shared: Arc<Shared>, mut connection: LeaderConne
             biased;
             fence_record = run_registration(&shared, connection, leader_hints) => fence_record,
             never = maintain_connections(&shared, &hint_sender) => match never {},
+            never = run_intent_appends(&shared) => match never {},
             never = report_store_stalls(&shared) => match never {},
             never = report_unreachable_stores(&shared) => match never {},
             never = recovery.run_replay(&shared) => match never {},
@@ -275,6 +277,7 @@ async fn run_stream(
                     let mut state = shared.state.lock();
                     state.maintain_credit();
                     state.release_idle_locks();
+                    state.retire_idle_intent_segments();
                     state.get_use_protocol().maintain_uses();
                     let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
                     state.extend_revocations(progress_count > previous_count);

@@ -5,10 +5,10 @@
 //! every number up to its own is, and a seal publishes the records that follow the last commit without a gap.
 
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 
 use bytes::Bytes;
-use logmerge_format::{BlockRef, HybridTime, Item, Key, KeyRange, Sequence};
+use logmerge_format::{BlockRef, Item, Key, KeyRange, Sequence};
+use logmerge_rpc::messages::IntentRecord;
 use logmerge_runtime::Settings;
 
 use super::change::Change;
@@ -16,8 +16,8 @@ use super::{Items, Shard, TransactionHandle, has_changes};
 use crate::keys::iter_protected_ranges;
 use crate::operation_log::OperationLog;
 
-/// More changes than this go into a commit, since writing them twice would take longer.
-const MAX_RECORD_BYTES: u64 = 96 << 10;
+/// The encoding of an item, beyond its credit.
+const ITEM_OVERHEAD_BYTES: u64 = 8;
 /// A record has a chunk's buffers inline, and again after each change of that chunk. No `inline_data_limit` is higher.
 const MAX_RECORDED_CHUNK_BYTES: usize = 32 << 10;
 
@@ -34,18 +34,9 @@ pub(crate) enum Durability {
     Volatile,
 }
 
-pub(crate) struct IntentContents {
-    pub number: u64,
-    pub sequence: Sequence,
-    pub time: HybridTime,
-    /// In key order.
-    pub items: Vec<Item>,
-    pub released_blocks: Vec<BlockRef>,
-}
-
 /// A record that is not yet durable.
 pub(crate) struct PendingIntent {
-    pub contents: Arc<IntentContents>,
+    pub record: IntentRecord,
     pub handle: TransactionHandle,
     pub log: OperationLog,
     /// Whether all stores of its segment have it.
@@ -78,7 +69,7 @@ impl Intents {
     }
 
     pub fn mark_stored(&mut self, number: u64) {
-        if let Some(intent) = self.pending.iter_mut().find(|intent| intent.contents.number == number) {
+        if let Some(intent) = self.pending.iter_mut().find(|intent| intent.record.record_number == number) {
             intent.is_stored = true;
         }
     }
@@ -96,15 +87,15 @@ impl Intents {
     /// Removes the oldest record if it is durable.
     pub fn pop_durable_record(&mut self) -> Option<PendingIntent> {
         let intent = self.pending.pop_front_if(|intent| {
-            intent.contents.number <= self.durable_number + u64::from(intent.is_stored)
+            intent.record.record_number <= self.durable_number + u64::from(intent.is_stored)
         })?;
-        self.durable_number = self.durable_number.max(intent.contents.number);
+        self.durable_number = self.durable_number.max(intent.record.record_number);
         Some(intent)
     }
 
     fn has_pending_items(&self, keys: &KeyRange) -> bool {
         self.pending.iter().any(|intent| {
-            let items = &intent.contents.items;
+            let items = &intent.record.items;
             items
                 .get(items.partition_point(|item| item.key < keys.start))
                 .is_some_and(|item| item.key < keys.end)
@@ -163,36 +154,39 @@ impl Items {
             && self.frozen.iter().all(|frozen| frozen.intent_number > 0)
             && self.shards.iter_mut().map(|shard| &*shard.get_mut()).all(|shard| {
                 shard.iter_unrecorded_changes().all(|(key, change)| {
-                    size_bytes += change.compute_credit(key, settings).iter().sum::<u64>();
-                    size_bytes <= MAX_RECORD_BYTES && shard.can_record_change(key, change, settings)
+                    size_bytes +=
+                        ITEM_OVERHEAD_BYTES + change.compute_credit(key, settings).iter().sum::<u64>();
+                    size_bytes <= settings.intent_record_limit.as_u64()
+                        && shard.can_record_change(key, change, settings)
                 })
             })
     }
 
-    /// Starts a record of the changes since the previous one. It takes over the handle and the log of their operations.
-    pub fn record_changes(&mut self, sequence: Sequence, time: HybridTime) -> Arc<IntentContents> {
-        let mut items = Vec::new();
+    /// Adds the changes since the previous record to `record`, which takes over the handle and the log of their operations.
+    pub fn record_changes(&mut self, mut record: IntentRecord) -> &PendingIntent {
         for shard in
             self.shards.iter_mut().map(|shard| shard.get_mut()).filter(|shard| !shard.open.is_empty())
         {
-            shard.record_changes(sequence, &mut items);
+            shard.record_changes(record.sequence, &mut record.items);
         }
-        items.sort_by(|left, right| left.key.cmp(&right.key));
+        record.items.sort_by(|left, right| left.key.cmp(&right.key));
         let open = &mut self.open;
-        let released_blocks = open.released_blocks[open.recorded_block_count..].to_vec();
+        record.released_blocks = open.released_blocks[open.recorded_block_count..].to_vec();
         open.recorded_block_count = open.released_blocks.len();
         (open.has_unrecorded_writes, open.is_sync_requested) = (false, false);
         open.has_records = true;
         self.intents.last_number += 1;
-        let number = self.intents.last_number;
-        let contents = Arc::new(IntentContents { number, sequence, time, items, released_blocks });
+        record.record_number = self.intents.last_number;
+        record.usage_deltas = open.usage_deltas.clone();
+        record.usage_deltas.subtract_deltas(&open.recorded_usage_deltas);
+        open.recorded_usage_deltas = open.usage_deltas.clone();
         self.intents.pending.push_back(PendingIntent {
-            contents: contents.clone(),
+            record,
             handle: std::mem::take(&mut open.handle),
             log: std::mem::take(&mut open.log),
             is_stored: false,
         });
-        contents
+        self.intents.pending.back().expect("a record has been added")
     }
 
     /// Of the changes that the lock range `range` protects.

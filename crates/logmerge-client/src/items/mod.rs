@@ -29,8 +29,8 @@ use parking_lot::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 pub(crate) use self::change::{Change, Changes};
 pub(crate) use self::committed::CacheGrowth;
 use self::eviction::Eviction;
+pub(crate) use self::intents::Durability;
 use self::intents::Intents;
-pub(crate) use self::intents::{Durability, IntentContents};
 pub(crate) use self::shard::Shard;
 pub(crate) use self::shard_locks::{ShardLocks, ShardMode};
 use self::transaction::SharedGrowth;
@@ -240,10 +240,7 @@ impl Items {
     pub fn list_batches(&self) -> Vec<OperationBatch<'_>> {
         let recorded = self.intents.pending().iter().map(|intent| {
             let (handle, log) = (&intent.handle, &intent.log);
-            (
-                intent.contents.sequence,
-                OperationBatch { handle, log, has_writes: true, follows_records: false },
-            )
+            (intent.record.sequence, OperationBatch { handle, log, has_writes: true, follows_records: false })
         });
         let frozen = self.frozen.iter().map(|frozen| (frozen.sequence, frozen.contents.get_batch()));
         let mut batches = Vec::from_iter(recorded.chain(frozen));

@@ -98,6 +98,8 @@ pub(crate) struct OpenTransaction {
     pub is_sync_requested: bool,
     /// How many of `released_blocks` are in intent records.
     pub recorded_block_count: usize,
+    /// The part of `usage_deltas` that is in intent records.
+    pub recorded_usage_deltas: UsageDeltas,
 }
 
 impl OpenTransaction {

@@ -87,7 +87,7 @@ impl State {
             return None;
         }
         let sequence = self.process.issue_sequence();
-        let intent_number = match self.commits.has_intent_writer {
+        let intent_number = match self.intent_segments.has_opened_segment() {
             true => self.items.intents_mut().assign_commit_number(!contents.has_unrecorded_writes),
             false => 0,
         };

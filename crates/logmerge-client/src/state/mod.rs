@@ -27,6 +27,7 @@ use logmerge_format::{HybridTime, InodeNumber};
 use logmerge_rpc::messages::LockMode;
 use logmerge_runtime::Environment;
 
+pub(crate) use self::intents::IntentAppend;
 pub(crate) use self::lock::StateLock;
 pub(crate) use self::process::Lifecycle;
 use self::process::ProcessState;
@@ -37,6 +38,7 @@ use crate::contexts::BlockedOperations;
 use crate::credit::CreditAccount;
 use crate::inode_uses::{InodeUses, UseProtocol};
 use crate::inodes::FreeInodes;
+use crate::intent_segments::IntentSegments;
 use crate::items::Items;
 use crate::locks::{LockView, Locks, RevocationDelays, WriterProbes};
 use crate::metrics::ClientMetrics;
@@ -64,6 +66,7 @@ pub(crate) struct State {
     pub advisory: AdvisoryLocks,
     pub operations: BlockedOperations,
     pub commits: Commits,
+    pub intent_segments: IntentSegments,
     pub revocation_delays: RevocationDelays,
 }
 
@@ -105,7 +108,7 @@ impl State {
             advisory: AdvisoryLocks::default(),
             operations: BlockedOperations::default(),
             commits: Commits::default(),
-
+            intent_segments: IntentSegments::default(),
             revocation_delays: RevocationDelays::default(),
         }
     }

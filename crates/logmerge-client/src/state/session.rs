@@ -44,7 +44,7 @@ impl State {
         for pending in self.commits.iter_records() {
             self.session.queue_message(&pending.message, Delivery::Immediate);
         }
-
+        self.intent_segments.get_last_close().into_iter().for_each(|message| self.send(message));
         if self.process.lifecycle() == Lifecycle::Unregistering {
             self.send(ClientMessage::Close);
         }
@@ -154,7 +154,7 @@ impl State {
             ServerMessage::ShardMap(map) => self.set_shard_map(map),
             ServerMessage::CheckHost(host_id) => self.shards.ping_host(host_id),
             ServerMessage::Advisory(message) => self.apply_advisory_message(message),
-
+            ServerMessage::Intent(message) => self.apply_intent_message(message),
             message => tracing::warn!(?message, "unexpected message from the leader"),
         }
     }
