@@ -14,10 +14,12 @@ mod cursor;
 mod insert;
 mod leaf_encoder;
 mod memory_store;
+mod merged_cursor;
 mod reader;
 
 pub use builder::{LeafBuilder, NodeBuilder, ParentBuilder, build_root};
 pub use cursor::Cursor;
 pub use insert::{TreeOptions, insert_items};
 pub use memory_store::{BlockCounters, MemoryBlockStore};
+pub use merged_cursor::MergedCursor;
 pub use reader::NodeReader;

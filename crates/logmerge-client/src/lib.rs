@@ -59,5 +59,5 @@ pub use operation_log::{DroppedOperation, RefusalReason, ReplayReport};
 pub use operations::Operation;
 pub use operations::background::run_in_background;
 pub use operations::chunks::{clip_to_chunk, split_into_chunks};
-pub use reader::{MergedCursor, ViewReader};
+pub use reader::ViewReader;
 pub use shared::{BacklogPolicy, ClientOptions};

@@ -70,8 +70,9 @@ pub struct InodeValue {
     pub gid: u32,
     /// 1 for a linked directory; 0 for an orphan.
     pub link_count: u32,
-    /// `InodeValue::HAS_*` bits.
+    /// `InodeValue::HAS_*` bits, and above them the project id.
     pub flags: u32,
+    /// Of a directory, 0 unless its descendants are getting another project id.
     pub size_bytes: u64,
     /// Sum of the lengths of the stored chunks.
     pub allocated_bytes: u64,
@@ -103,6 +104,10 @@ impl InodeValue {
     pub const HAS_ACCESS_ACL: u32 = 64;
     /// The directory has, or once had, a default ACL.
     pub const HAS_DEFAULT_ACL: u32 = 128;
+    /// The directory is the top of its project.
+    pub const PROJECT_TOP: u32 = 1 << 9;
+    /// With `PROJECT_TOP`: the project is being removed, so new inodes get no project id.
+    pub const PROJECT_REMOVAL: u32 = 1 << 10;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

@@ -175,10 +175,11 @@ impl FileSystem {
         let key = Entry::build_key(parent, name.as_ref())?;
         let link = |operation: &mut Operation<'_>| {
             operation.declare_read(&Key::for_inode(inode), LockMode::Exclusive);
-            self.prepare_new_entry(operation, parent, &key)?;
+            let directory = self.prepare_new_entry(operation, parent, &key)?;
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
             ensure(!inode.is_directory(), libc::EPERM)?;
             ensure(inode.value.link_count > 0 || inode.has_flag(InodeValue::LINKABLE), libc::ENOENT)?;
+            inode.update_project_for_link(operation, &directory)?;
             inode.value.link_count =
                 inode.value.link_count.checked_add(1).ok_or(Error::from_errno(libc::EMLINK))?;
             inode.value.flags &= !InodeValue::LINKABLE;
@@ -256,6 +257,7 @@ impl FileSystem {
         let number = operation.allocate_inode()?;
         self.shared.get_kernel().inspect(|kernel| kernel.record_new_inode(self.caller.id, number));
         let mut inode = Inode::new(operation, number, file_type, permissions, owner);
+        inode.value.set_project_id(directory.get_child_project_id());
         // A file that inherits a group that its creator is not in must not be setgid.
         let setgid_bits = libc::S_ISGID | libc::S_IXGRP;
         if !inode.is_directory()

@@ -29,6 +29,7 @@ mod chunks;
 mod create;
 mod cursors;
 mod directory;
+mod directory_paths;
 mod error;
 mod file;
 mod file_system;
@@ -42,6 +43,9 @@ mod pages;
 mod path;
 mod permissions;
 mod pins;
+mod project_rules;
+mod project_walk;
+mod projects;
 mod refusals;
 mod remove;
 mod rename;
@@ -63,7 +67,7 @@ pub use logmerge_client::{
     CachedAnswer, ExternalCache, InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock,
     run_in_background,
 };
-pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, Sequence, Timestamp};
+pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, ProjectId, Sequence, Timestamp};
 pub use logmerge_rpc::messages::{ClientRegistration, RaftPosition, Refusal, RefusalReason, SpaceStatus};
 pub use pages::{ContentsVersion, MapperId};
 pub use permissions::{CheckedItem, Credentials};

@@ -158,7 +158,13 @@ impl FileSystem {
             match target {
                 Some(target) if mode == RenameMode::Exchange => {
                     ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::EINVAL)?;
-                    self.move_inode(operation, target, (&target_directory, new_name), parent, &source_key)?;
+                    self.move_inode(
+                        operation,
+                        target,
+                        (&target_directory, new_name),
+                        &source_directory,
+                        &source_key,
+                    )?;
                 }
                 Some(target) => {
                     ensure(!is_ancestor(operation, target, new_parent, parent)?, libc::ENOTEMPTY)?;
@@ -172,7 +178,7 @@ impl FileSystem {
                 }
                 None => operation.delete(source_key.clone())?,
             }
-            self.move_inode(operation, source, (&source_directory, name), new_parent, &target_key)?;
+            self.move_inode(operation, source, (&source_directory, name), &target_directory, &target_key)?;
             operation.touch_directory(parent)?;
             if new_parent != parent {
                 operation.touch_directory(new_parent)?;
@@ -208,20 +214,21 @@ impl FileSystem {
         Ok(RenameOutcome::Renamed(Some(unlinked)))
     }
 
-    /// Writes `entry` under `new_key`, and updates its inode's ctime and parent pointer.
+    /// Writes `entry` under `new_key`, and updates its inode's ctime, project and parent pointer.
     fn move_inode(
         &self,
         operation: &mut Operation<'_>,
         entry: Entry,
         old_location: (&Inode, &OsStr),
-        new_parent: InodeNumber,
+        new_parent: &Inode,
         new_key: &Key,
     ) -> Result<()> {
         let mut inode = Inode::load(operation, entry.inode, LockMode::Exclusive)?;
         self.check_removal(operation, old_location, &inode)?;
-        if inode.is_directory() && inode.parent() != new_parent {
+        inode.update_project_for_move(operation, old_location.0, new_parent)?;
+        if inode.is_directory() && inode.parent() != new_parent.number {
             self.check_parent_change(operation, old_location, &inode)?;
-            inode.value.parent_or_device = new_parent.0;
+            inode.value.parent_or_device = new_parent.number.0;
         }
         inode.update_ctime(operation);
         inode.store(operation)?;

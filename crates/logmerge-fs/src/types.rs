@@ -84,7 +84,7 @@ impl Attributes {
             uid: value.uid,
             gid: value.gid,
             link_count: value.link_count,
-            size_bytes: value.size_bytes,
+            size_bytes: if file_type == FileType::Directory { 0 } else { value.size_bytes },
             allocated_bytes: value.allocated_bytes,
             device: if file_type.is_device() { value.parent_or_device } else { 0 },
             atime: value.atime,

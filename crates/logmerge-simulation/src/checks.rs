@@ -29,6 +29,14 @@ pub async fn assert_fsck_clean(cluster: &TestCluster) -> FsckTotals {
     report.totals
 }
 
+/// `fsck` checks no usage during a recount.
+async fn wait_for_exact_usage(cluster: &TestCluster) {
+    let version = cluster.get_upgrade_status().await.cluster_version;
+    if version >= logmerge_format::Version::USAGE {
+        cluster.wait_for_exact_usage().await;
+    }
+}
+
 /// Removes the contents of `directory`.
 pub async fn remove_contents(client: &FileSystem, directory: &Path) -> logmerge_fs::Result<()> {
     let entries = client.read_dir(directory).await?;
@@ -73,6 +81,7 @@ pub async fn assert_clean_and_reclaimable(cluster: &TestCluster) {
             status.healthy && status.moving_groups == 0 && status.stores.iter().all(is_active)
         })
         .await;
+    wait_for_exact_usage(cluster).await;
     assert_fsck_clean(cluster).await;
     let client = connect_client(cluster).await;
     remove_contents(&client, Path::new("/")).await.expect("remove every file");

@@ -48,6 +48,12 @@ impl UsageTotals {
         self.has_overflowed
     }
 
+    /// Whether the table has overflowed, and half of its owners have no inode any more.
+    pub fn would_gain_from_recount(&self) -> bool {
+        self.has_overflowed
+            && self.owners.values().filter(|usage| **usage != Usage::ZERO).count() < MAX_OWNER_COUNT / 2
+    }
+
     pub fn add_delta(&mut self, id: QuotaId, delta: Usage) {
         let is_owner = !matches!(id, QuotaId::Project(_));
         let entries = if is_owner { &mut self.owners } else { &mut self.projects };

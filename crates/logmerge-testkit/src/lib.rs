@@ -392,6 +392,16 @@ impl TestCluster {
         }
     }
 
+    /// Returns when the leader needs no recount.
+    pub async fn wait_for_exact_usage(&self) {
+        let lease = self.config().settings.lease;
+        let deadline = Instant::now() + lease * TIMEOUT_LEASES;
+        while !self.get_leader_state().await.is_usage_exact() {
+            assert!(Instant::now() < deadline, "timed out waiting for a recount of usage");
+            sleep(lease / 100).await;
+        }
+    }
+
     pub async fn wait_until_healthy(&self) -> ClusterStatus {
         self.wait_for_status(|status| status.healthy).await
     }

@@ -5,7 +5,8 @@
 //!    local to an inode group (`namespace`), mark the referenced blocks (`ownership`), and add the references
 //!    between groups to hash sums (`references`).
 //! 3. If sums differ, a second scan names the inodes behind them.
-//! 4. Parent pointers are followed to find directory cycles (`cycles`).
+//! 4. Parent pointers are followed to find directory cycles (`cycles`), and the sums over the inodes are compared with
+//!    the usage table (`usage`).
 //! 5. Each store lists the blocks that it holds (`replicas`).
 //!
 //! Memory grows with the ledger and the unmerged trees, as a server's does, and not with the main tree's items.
@@ -22,6 +23,7 @@ mod snapshot;
 #[cfg(test)]
 mod tests;
 mod tree_walker;
+mod usage;
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;

@@ -197,6 +197,9 @@ impl<'a> NamespaceChecker<'a> {
     fn check_inode(&mut self, inode: InodeNumber, value: InodeValue, is_unmerged: bool) -> CheckResult {
         self.last_inode = Some((inode, value));
         self.result.totals.inode_count += 1;
+        if let Some(table) = &self.scan.checker.roots.usage {
+            self.result.usage.add_inode(&value, table);
+        }
         let InodeValue { link_count, size_bytes, allocated_bytes, .. } = value;
         let (file_type, parent) = (get_file_type(&value), InodeNumber(value.parent_or_device));
         let is_truncation_pending = value.flags & InodeValue::TRUNCATION_PENDING != 0;

@@ -49,6 +49,8 @@ pub enum ProblemKind {
     /// `allocated_bytes` is not the sum of a file's chunks, or `size_bytes` is not the length of a symlink's target.
     ContentLength,
     ChunkPastSize,
+    /// The usage of a user, a group or a project is not the sum over its inodes.
+    UsageMismatch,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -20,6 +20,7 @@ use super::ownership::BlockOwnership;
 use super::references::{ReferenceCounter, ReferenceSums};
 use super::report::{FsckTotals, ProblemKind, ProblemLog};
 use super::tree_walker::TreeWalker;
+use super::usage::UsageCounter;
 use super::{FsckOptions, FsckProgress, ProgressCallback};
 
 const NODE_CACHE_BYTES: usize = 64 << 20;
@@ -50,6 +51,7 @@ pub struct ScanResult {
     pub totals: FsckTotals,
     pub has_root: bool,
     pub cycle_finder: CycleFinder,
+    pub usage: UsageCounter,
 }
 
 impl Checker {
@@ -82,7 +84,7 @@ impl Checker {
 
     pub async fn check_trees(self: &Arc<Self>, report_progress: ProgressCallback<'_>) -> FsckTotals {
         let sums = Arc::new(ReferenceSums::default());
-        let ScanResult { totals, has_root, cycle_finder } =
+        let ScanResult { totals, has_root, cycle_finder, usage } =
             self.run_pass(1, sums.clone(), report_progress).await;
         // The remaining checks would only report the references that an unreadable node holds.
         if self.problems.contains_kind(ProblemKind::UnreadableNode) {
@@ -95,6 +97,9 @@ impl Checker {
         let tree_ids = self.roots.log_roots.iter().map(|(tree_id, _)| *tree_id).collect();
         self.ownership.check_leaks(&tree_ids, &self.problems);
         cycle_finder.report_cycles(self).await;
+        if let Some(table) = &self.roots.usage {
+            usage.report_mismatches(table, &self.problems);
+        }
         if let Some(counts) = sums.select_mismatched_buckets().map(Arc::new) {
             self.run_pass(2, counts.clone(), report_progress).await;
             counts.report_mismatches(&self.problems);
@@ -127,6 +132,7 @@ impl Checker {
             if let Ok(Some(result)) = tokio::time::timeout(PROGRESS_INTERVAL, tasks.join_next()).await {
                 let result = result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()));
                 total.totals += result.totals;
+                total.usage.merge_from(result.usage);
                 total.has_root |= result.has_root;
                 total.cycle_finder.merge_from(result.cycle_finder);
             }

@@ -9,13 +9,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use logmerge_btree::NodeReader;
+use logmerge_btree::{MergedCursor, NodeReader};
 use logmerge_format::{
     BlockError, IndexUnit, InodeNumber, Item, ItemFilter, Key, KeyFields, KeyRange, Sequence,
 };
 use logmerge_rpc::messages::{DirectorySources, LogSource, View};
 
-use super::merged_cursor::MergedCursor;
 use crate::keys::parse_item_key;
 
 /// A lookup adds a concurrent read for this many log trees that it has read, so at most a fifth of its reads are unnecessary.

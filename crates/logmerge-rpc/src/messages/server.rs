@@ -3,14 +3,14 @@
 
 use std::collections::BTreeMap;
 
-use logmerge_format::{ClientId, FieldSince, KeyRange, StoreId, TreeId, VariantSince, Version};
+use logmerge_format::{ClientId, FieldSince, KeyRange, ProjectId, StoreId, TreeId, VariantSince, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LeakedBlocks, LedgerChanges, LedgerPage,
-    LostNode, NodeReport, RaftPosition, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe,
-    ServerProbeAnswer, SnapshotRequest, SnapshotResponse, StoreMembership, UpgradeStatus, WitnessRecord,
-    WorkerRequest, WorkerResponse,
+    LostNode, NodeReport, Project, ProjectRequest, RaftPosition, RecoveryAssessment, ServedGeneration,
+    ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest, SnapshotResponse, StoreMembership,
+    UpgradeStatus, WitnessRecord, WorkerRequest, WorkerResponse,
 };
 use crate::Role;
 
@@ -107,6 +107,8 @@ pub enum ServerRequest {
     /// Any role. Any voter answers it, by `ServerAddresses`.
     #[serde(with = "VariantSince::<5>")]
     GetServerAddresses(()),
+    #[serde(with = "VariantSince::<5>")]
+    Project(ProjectRequest),
 }
 
 /// Identifies a client even to a cluster that has been restored since, and has issued its id again.
@@ -168,6 +170,8 @@ pub enum ServerResponse {
     /// By server index. Empty if none are published yet.
     #[serde(with = "VariantSince::<5>")]
     ServerAddresses(Vec<String>),
+    #[serde(with = "VariantSince::<5>")]
+    Projects(Vec<(ProjectId, Project)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

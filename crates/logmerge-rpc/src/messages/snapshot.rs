@@ -1,9 +1,9 @@
 //! Held snapshots: the tree roots and the ledger of one moment, whose blocks the stores keep while `fsck` reads them.
 
-use logmerge_format::{NodeRef, TreeId};
+use logmerge_format::{FieldSince, NodeRef, TreeId};
 use serde::{Deserialize, Serialize};
 
-use super::SegmentState;
+use super::{SegmentState, SnapshotUsage};
 
 /// What a segment holds. Its first published block decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,4 +40,7 @@ pub enum SnapshotResponse {
 pub struct SnapshotRoots {
     pub main_root: Option<NodeRef>,
     pub log_roots: Vec<(TreeId, NodeRef)>,
+    /// `None` while usage is being counted.
+    #[serde(with = "FieldSince::<5>")]
+    pub usage: Option<SnapshotUsage>,
 }

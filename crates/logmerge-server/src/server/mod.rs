@@ -20,6 +20,7 @@ mod status;
 mod store_probe;
 mod threads;
 mod upgrade;
+mod usage;
 mod witness_changes;
 mod witnesses;
 
@@ -296,6 +297,7 @@ impl Node {
                 leader.repair_placement(),
                 leader.sessions.maintain_intent_logs(|store_id| leader.is_store_writable(store_id)),
                 leader.verify_blocks(),
+                leader.maintain_usage(),
                 leader.publish_server_addresses(),
                 leader.monitor_server_lag(),
                 leader.monitor_quorum_round_trip(),

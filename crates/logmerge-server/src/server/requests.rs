@@ -54,6 +54,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | DiscardNodes(_)
         | FreeLeakedBlocks(_)
         | FenceAllClients
+        | Project(_)
         | ListContendedDirectories => &[Role::Admin],
     };
     if allowed_roles.contains(&role) {
@@ -263,6 +264,7 @@ impl Leader {
                 self.propose_command(Command::SetNeedsDiscardFence(has_discarded_nodes)).await?;
                 ServerResponse::Done
             }
+            ServerRequest::Project(request) => self.handle_project_request(request).await?,
             ServerRequest::ListClients => {
                 ServerResponse::Clients(self.list_clients(&self.read_confirmed_state().await?))
             }
@@ -339,7 +341,7 @@ impl Leader {
         Ok(())
     }
 
-    async fn propose_command(&self, command: Command) -> Result<Output, ServerError> {
+    pub(super) async fn propose_command(&self, command: Command) -> Result<Output, ServerError> {
         match self.leadership.propose(command).await.map_err(convert_not_leader)? {
             Output::Invalid(reason) => Err(ServerError::Rejected(reason)),
             output => Ok(output),
@@ -347,7 +349,7 @@ impl Leader {
     }
 
     /// Returns a clone of the state, without the log index, that includes every command committed before the call.
-    async fn read_confirmed_state(&self) -> Result<ClusterState, ServerError> {
+    pub(super) async fn read_confirmed_state(&self) -> Result<ClusterState, ServerError> {
         self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
         Ok(self.leadership.read_async(ClusterState::clone_without_log_index).await)
     }

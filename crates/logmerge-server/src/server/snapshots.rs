@@ -10,7 +10,7 @@ use std::time::Duration;
 use logmerge_format::{SegmentId, StoreId};
 use logmerge_rpc::messages::{
     ClusterMap, LedgerChanges, LedgerPage, SegmentState, ServerError, SnapshotRequest, SnapshotResponse,
-    SnapshotRoots,
+    SnapshotRoots, SnapshotUsage,
 };
 use tokio::time::Instant;
 
@@ -81,6 +81,10 @@ impl HeldSnapshots {
                     .get_log_trees()
                     .map(|(tree_id, tree)| (tree_id, tree.root))
                     .collect(),
+                usage: snapshot.state.get_usage_totals().map(|totals| SnapshotUsage {
+                    entries: totals.iter().collect(),
+                    has_overflowed: totals.has_overflowed(),
+                }),
             }),
             SnapshotRequest::Renew => SnapshotResponse::Done,
             SnapshotRequest::ReadSegments { first_segment_id } => {

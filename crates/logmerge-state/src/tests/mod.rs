@@ -6,6 +6,7 @@ mod feed;
 mod fuzz;
 mod ledger_model;
 mod placement;
+mod usage;
 
 use std::ops::Range;
 

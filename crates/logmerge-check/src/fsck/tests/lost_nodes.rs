@@ -134,6 +134,12 @@ async fn run_discard_scenario(is_in_log_tree: bool, level: u8, max_affected_coun
     cluster.merge_and_wait().await;
     assert!(fixture.connect_client().await.read(&name).await.unwrap() == vec![3; FILE_BYTES]);
     assert!(find_lost_metadata(fixture.transport.clone()).await.unwrap().is_empty());
+
+    assert!(!cluster.get_leader_state().await.is_usage_exact());
+    cluster.call_leader(ServerRequest::FenceAllClients).await;
+    cluster.wait_for_exact_usage().await;
+    let report = check_cluster(fixture.transport.clone(), &FsckOptions::default(), &|_| {}).await.unwrap();
+    assert!(!report.problem_counts.contains_key(&ProblemKind::UsageMismatch), "{report}");
 }
 
 #[tokio::test(start_paused = true)]

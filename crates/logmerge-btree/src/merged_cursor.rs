@@ -7,8 +7,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use logmerge_btree::{Cursor, NodeReader};
 use logmerge_format::{BlockError, Item, Key, KeyRange, Leaf, NodeRef, Sequence};
+
+use crate::{Cursor, NodeReader};
 
 /// Trees that a scan reads concurrently.
 const READ_CONCURRENCY: usize = 128;
