@@ -46,7 +46,7 @@ impl FileSystem {
     pub async fn create_project(&self, admin: &ServerClient, directory: InodeNumber) -> Result<ProjectId> {
         self.run(|operation| check_no_outer_project(operation, directory)).await?;
         self.check_no_inner_project(admin, directory).await?;
-        let projects = self.send_project_request(admin, ProjectRequest::Add(directory)).await?;
+        let projects = Self::send_project_request(admin, ProjectRequest::Add(directory)).await?;
         let (project_id, _) = *projects.first().ok_or_else(|| build_busy_error(directory))?;
         let mark_top = |operation: &mut Operation<'_>| {
             check_no_outer_project(operation, directory)?;
@@ -72,16 +72,16 @@ impl FileSystem {
             return self.remove_project(admin, directory).await.and(Err(error));
         }
         self.commit().await?;
-        self.send_project_request(admin, ProjectRequest::SetAssigned(project_id, true)).await?;
+        Self::send_project_request(admin, ProjectRequest::SetAssigned(project_id, true)).await?;
         Ok(project_id)
     }
 
     /// Undoes [`create_project`](Self::create_project), also an interrupted one or one whose directory has been removed. It does nothing
     /// for any other directory. After a failure or a crash, another call continues it.
     pub async fn remove_project(&self, admin: &ServerClient, directory: InodeNumber) -> Result<()> {
-        let projects = self.send_project_request(admin, ProjectRequest::Find(directory)).await?;
+        let projects = Self::send_project_request(admin, ProjectRequest::Find(directory)).await?;
         for (project_id, _) in &projects {
-            self.send_project_request(admin, ProjectRequest::SetAssigned(*project_id, false)).await?;
+            Self::send_project_request(admin, ProjectRequest::SetAssigned(*project_id, false)).await?;
         }
         let mark_top = |operation: &mut Operation<'_>| {
             let top = Inode::find(operation, directory, LockMode::Exclusive)?;
@@ -96,7 +96,7 @@ impl FileSystem {
             self.commit().await?;
         }
         for (project_id, _) in projects {
-            self.send_project_request(admin, ProjectRequest::Remove(project_id)).await?;
+            Self::send_project_request(admin, ProjectRequest::Remove(project_id)).await?;
         }
         Ok(())
     }
@@ -109,7 +109,7 @@ impl FileSystem {
 
     /// Finds a project below `directory` without a walk.
     async fn check_no_inner_project(&self, admin: &ServerClient, directory: InodeNumber) -> Result<()> {
-        let projects = self.send_project_request(admin, ProjectRequest::List).await?;
+        let projects = Self::send_project_request(admin, ProjectRequest::List).await?;
         let checks = projects.into_iter().map(|(_, Project { directory: top, .. })| {
             self.run(move |operation| match contains_project(operation, directory, top)? {
                 true => Err(build_nesting_error("contains a project", top)),
@@ -120,11 +120,17 @@ impl FileSystem {
     }
 
     async fn send_project_request(
-        &self,
         admin: &ServerClient,
         request: ProjectRequest,
     ) -> Result<Vec<(ProjectId, Project)>> {
-        let version = self.environment().cluster_version.get_known_version();
+        let get_version = || admin.transport().environment().cluster_version.get_known_version();
+        let convert_error =
+            |error| Error::new(libc::EIO, format!("project request failed: {error} (request={request:?})"));
+        if get_version() < Version::USAGE {
+            // Any response has the cluster's version.
+            admin.call(ServerRequest::GetClusterMap).await.map_err(convert_error)?;
+        }
+        let version = get_version();
         if version < Version::USAGE {
             let message = format!(
                 "projects need a later cluster version; run `logmerge upgrade finalize` (required_version={}, version={version})",
@@ -132,14 +138,9 @@ impl FileSystem {
             );
             return Err(Error::new(libc::EOPNOTSUPP, message));
         }
-        match admin.call(ServerRequest::Project(request)).await {
-            Ok(ServerResponse::Projects(projects)) => Ok(projects),
-            Ok(response) => {
-                Err(Error::new(libc::EIO, format!("unexpected response (response={response:?})")))
-            }
-            Err(error) => {
-                Err(Error::new(libc::EIO, format!("project request failed: {error} (request={request:?})")))
-            }
+        match admin.call(ServerRequest::Project(request)).await.map_err(convert_error)? {
+            ServerResponse::Projects(projects) => Ok(projects),
+            response => Err(Error::new(libc::EIO, format!("unexpected response (response={response:?})"))),
         }
     }
 }

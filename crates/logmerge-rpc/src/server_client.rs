@@ -45,7 +45,7 @@ impl ServerClient {
         Self(Arc::new(ServerSet { transport, servers }))
     }
 
-    pub(crate) fn transport(&self) -> &Transport {
+    pub fn transport(&self) -> &Transport {
         &self.0.transport
     }
 
