@@ -98,6 +98,10 @@ impl HeldSnapshots {
         })
     }
 
+    pub fn get_state(&self, snapshot_id: u64) -> Option<ClusterState> {
+        self.snapshots.get(&snapshot_id).map(|snapshot| snapshot.state.clone())
+    }
+
     /// Releases the snapshots that existed when space was short, at `request_time`, and may keep dead blocks.
     pub fn release_outdated_snapshots(&mut self, state: &ClusterState, request_time: Instant) {
         self.release_snapshots(|_, snapshot| {

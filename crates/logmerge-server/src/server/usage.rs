@@ -101,7 +101,7 @@ impl Leader {
         let (snapshot_id, start_time) = (self.transport.environment().random.generate_u64(), Instant::now());
         tracing::info!("counting usage");
         let result = self.compute_correction(snapshot_id).await;
-        self.send_snapshot_request(snapshot_id, SnapshotRequest::Release).ok();
+        self.handle_snapshot_request(snapshot_id, SnapshotRequest::Release).await.ok();
         match result {
             Ok(Some(correction)) => {
                 self.leadership.propose(Command::Usage(UsageCommand::Correct(correction))).await?;
@@ -116,17 +116,18 @@ impl Leader {
         Ok(())
     }
 
-    /// Returns `None` if the table was reset meanwhile.
+    /// Returns `None` if the table was reset meanwhile, or the snapshot was lost at once.
     async fn compute_correction(
         &self,
         snapshot_id: u64,
     ) -> Result<Option<UsageCorrection>, Box<dyn Error + Send + Sync>> {
-        let state = self.send_snapshot_request(snapshot_id, SnapshotRequest::Create)?;
+        self.handle_snapshot_request(snapshot_id, SnapshotRequest::Create).await?;
+        let Some(state) = self.held_snapshots.lock().get_state(snapshot_id) else { return Ok(None) };
         let epoch = state.usage_epoch();
         let hold_snapshot = async {
             while self.leadership.read_async(ClusterState::usage_epoch).await == epoch {
                 // If the snapshot is lost, a read fails or the count is still right.
-                self.send_snapshot_request(snapshot_id, SnapshotRequest::Renew).ok();
+                self.handle_snapshot_request(snapshot_id, SnapshotRequest::Renew).await.ok();
                 sleep(self.lease() / POLL_DIVISOR).await;
             }
         };
@@ -141,16 +142,5 @@ impl Leader {
             () = hold_snapshot => Ok(None),
             result = count => Ok(Some(result??)),
         }
-    }
-
-    /// Returns the current state, which a `Create` holds.
-    fn send_snapshot_request(
-        &self,
-        snapshot_id: u64,
-        request: SnapshotRequest,
-    ) -> Result<ClusterState, ServerError> {
-        let mut snapshots = self.held_snapshots.lock();
-        let state = self.leadership.read(ClusterState::clone_without_log_index);
-        snapshots.handle_request(snapshot_id, request, state.clone(), self.lease()).map(|_| state)
     }
 }
