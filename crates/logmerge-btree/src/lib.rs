@@ -12,6 +12,7 @@
 mod builder;
 mod cursor;
 mod insert;
+mod key_space;
 mod leaf_encoder;
 mod memory_store;
 mod merged_cursor;

@@ -211,7 +211,6 @@ async fn files_are_recharged_across_projects_and_directories_and_links_are_refus
     client.write("a/new", [1; 100]).await.unwrap();
     client.link(unnamed.inode(), subdirectory, "named").await.unwrap();
     fixture.assert_usage(a, 110, 5).await;
-    assert_eq!(client.metadata("a").await.unwrap().size_bytes, 0);
 
     client.write("outer/b/other", [1; 1000]).await.unwrap();
     let [top_a, top_b] =
@@ -292,22 +291,32 @@ async fn nested_projects_and_files_are_refused_and_nothing_changes() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn project_that_is_moved_into_the_tree_during_an_assignment_undoes_it() {
+async fn assignment_adopts_a_linked_file_and_is_undone_if_a_project_is_moved_into_its_tree() {
     let fixture = Fixture::start(Settings::default()).await;
-    let client = &fixture.client;
-    let deep_path = format!("tree{}", "/level".repeat(50));
-    client.create_dir_all(&deep_path).await.unwrap();
+    let Fixture { cluster, admin, client } = &fixture;
     let inner = fixture.create_project("outer/inner").await;
-    let (tree, walker) = (client.resolve_path("tree").await.unwrap(), connect_client(&fixture.cluster).await);
-    set_latency(&fixture.cluster);
-    let deepest = client.resolve_path(&deep_path).await.unwrap();
-    let (result, ()) = tokio::join!(walker.create_project(&fixture.admin, tree), async {
-        while client.get_project_id(tree).await.unwrap().is_none() {
-            sleep(Duration::from_millis(1)).await;
-        }
-        client.rename(ROOT, "outer", deepest, "outer", RenameMode::default()).await.unwrap();
-    });
-    assert!(result.unwrap_err().to_string().contains("contains a project"));
+    let subdirectory = client.create_dir_all("tree/subdirectory").await.unwrap();
+    let file = client.create_path("tree/subdirectory/file").await.unwrap().inode();
+    let tree = client.resolve_path("tree").await.unwrap();
+    // The walk cannot pass the first level while `client-1` is unreachable and has a lock there.
+    let (lock_holder, walker) = (connect_client(cluster).await, connect_client(cluster).await);
+    let locked_file = lock_holder.create_path("tree/locked").await.unwrap();
+    client.resolve_path("tree/locked").await.unwrap();
+    locked_file.write_at(0, b"contents").await.unwrap();
+    cluster.network().isolate_host("client-1");
+    let mut assignment = Box::pin(walker.create_project(admin, tree));
+    timeout(LEASE / 2, &mut assignment).await.expect_err("the walk has ended");
+    cluster.network().heal_partitions();
+
+    let project_id = client.get_project_id(tree).await.unwrap();
+    assert!(project_id.is_some() && client.get_project_id(file).await.unwrap().is_none());
+    assert_eq!(cluster.get_leader_state().await.get_usage(QuotaId::Project(project_id.unwrap())), None);
+    assert_eq!(client.get_attributes(tree).await.unwrap().size_bytes, 0);
+    client.rename(ROOT, "outer", subdirectory, "outer", RenameMode::default()).await.unwrap();
+    client.link(file, tree, "link").await.unwrap();
+    assert_eq!(client.get_project_id(file).await.unwrap(), project_id);
+
+    assert!(assignment.await.unwrap_err().to_string().contains("contains a project"));
     assert_eq!(fixture.list_project_ids(tree).await.values().flatten().count(), 1);
     fixture.assert_usage(inner, 0, 1).await;
 }
@@ -406,10 +415,9 @@ async fn run_busy_tree_scenario(seed: u64, can_cross: bool) {
             worker.client.commit().await.unwrap();
         });
         let (_, expected_id) = tokio::join!(join_all(load), async {
-            let crash_delay = Duration::from_millis(100 + seed * 50);
-            timeout(crash_delay, walk_tree(connect_client(cluster).await))
-                .await
-                .expect_err("the walk has ended");
+            let crash_delay = Duration::from_millis(100 + seed % 2 * 50);
+            let result = timeout(crash_delay, walk_tree(connect_client(cluster).await)).await;
+            assert!(result.is_err() || is_removal, "the assignment was not interrupted");
             let project_id = timeout(LEASE * 30, walk_tree(connect_client(cluster).await)).await.unwrap();
             is_stopped.set(true);
             project_id

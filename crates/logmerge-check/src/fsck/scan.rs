@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockReader, Child, DataBlock, KEY_GROUP_BYTES, Key, KeyKind, KeyRange, NodeRef};
+use logmerge_format::{BlockReader, DataBlock, Key, KeyKind, KeyRange, NodeRef};
 use logmerge_rpc::messages::{SegmentKind, SegmentState, SnapshotRoots};
 use tokio::task::JoinSet;
 
@@ -116,7 +116,11 @@ impl Checker {
         self.checked_item_count.store(0, Relaxed);
         let total_items = self.iterate_trees().map(|(_, root)| root.item_count).fold(0, u64::saturating_add);
         let concurrency = self.options.concurrency.get();
-        let mut ranges = self.split_key_space(concurrency * RANGES_PER_TASK).await.into_iter();
+        let mut ranges = self
+            .cached_reader
+            .split_key_space(self.roots.main_root, concurrency * RANGES_PER_TASK)
+            .await
+            .into_iter();
         let mut tasks = JoinSet::new();
         let mut total = ScanResult::default();
         while ranges.len() > 0 || !tasks.is_empty() {
@@ -143,25 +147,6 @@ impl Checker {
             });
         }
         total
-    }
-
-    /// Splits all keys, between inode groups, into about `range_count` ranges with similar numbers of main tree nodes.
-    async fn split_key_space(&self, range_count: usize) -> Vec<KeyRange> {
-        let mut nodes = Vec::from_iter(self.roots.main_root.map(|node| Child::new(Key::minimum(), node)));
-        while nodes.len() < range_count && nodes.first().is_some_and(|child| child.node.level > 0) {
-            let parents =
-                join_all(nodes.iter().map(|child| self.cached_reader.read_parent(child.node))).await;
-            // The scan reports a parent that cannot be read.
-            nodes = parents.into_iter().flatten().flat_map(|parent| parent.children.clone()).collect();
-        }
-        let first_keys = nodes.iter().step_by(nodes.len().div_ceil(range_count).max(1)).skip(1);
-        let mut bounds: Vec<Key> = first_keys
-            .filter_map(|child| child.first_key.as_bytes().get(..KEY_GROUP_BYTES).map(Key::from_bytes))
-            .chain([Key::minimum(), Key::maximum()])
-            .collect();
-        bounds.sort();
-        bounds.dedup();
-        bounds.windows(2).map(|pair| KeyRange::new(pair[0].clone(), pair[1].clone())).collect()
     }
 }
 

@@ -21,6 +21,7 @@ mod store_probe;
 mod threads;
 mod upgrade;
 mod usage;
+mod usage_count;
 mod witness_changes;
 mod witnesses;
 

@@ -1,50 +1,21 @@
 //! Answers requests about projects, and recounts usage whenever the table needs it.
 //!
-//! A recount sums the inodes of a [held snapshot](super::snapshots) on a thread of its own, while commits continue. It is soft state:
+//! A recount sums the inodes of a [held snapshot](super::snapshots) while commits continue. It is soft state:
 //! the next leader starts it again.
 
-use std::error::Error;
-use std::sync::Arc;
-
-use logmerge_btree::{MergedCursor, NodeReader};
-use logmerge_format::{BlockError, FixedValue, InodeValue, Key, KeyKind, KeyRange, NodeRef, Version};
+use logmerge_format::Version;
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::{ProjectRequest, ServerError, ServerResponse, SnapshotRequest};
-use logmerge_rpc::{ServerClient, Transport};
-use logmerge_state::{ClusterState, Command, UsageCommand, UsageCorrection, UsageTotals};
-use logmerge_store::BlockClient;
+use logmerge_state::{ClusterState, Command, UsageCommand, UsageCorrection};
 use tokio::time::{Instant, sleep};
-use tokio_util::task::AbortOnDropHandle;
 
 use super::Leader;
+use super::usage_count::{CountError, count_usage};
 
-const READAHEAD_BYTES: usize = 8 << 20;
 /// The state is polled this often in a lease.
 const POLL_DIVISOR: u32 = 10;
 /// An overflowed table is examined once in this many leases, since that reads all of it.
 const OVERFLOW_POLL_LEASES: u32 = 6;
-
-/// Sums the inodes of the trees `roots`.
-async fn count_usage(
-    transport: Transport,
-    nonce: u64,
-    roots: Vec<NodeRef>,
-) -> Result<UsageTotals, BlockError> {
-    let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport));
-    blocks.set_generation_nonce(nonce);
-    let (reader, keys) = (NodeReader::new(Arc::new(blocks)), KeyRange::new(Key::minimum(), Key::maximum()));
-    let mut cursor = MergedCursor::open(&reader, roots, &keys, READAHEAD_BYTES).await?;
-    let mut totals = UsageTotals::default();
-    while let Some(item) = cursor.next_item().await? {
-        // A value that does not decode is charged to nobody, and `fsck` reports it.
-        if item.key.kind() == Some(KeyKind::Inode)
-            && let Some(Ok(inode)) = item.value.map(|value| InodeValue::decode(&value))
-        {
-            inode.iter_charges().for_each(|(id, usage)| totals.add_delta(id, usage));
-        }
-    }
-    Ok(totals)
-}
 
 /// Until the fence that ends a discard, clients can commit deltas that are relative to discarded items.
 fn is_recount_due(state: &ClusterState) -> bool {
@@ -117,10 +88,7 @@ impl Leader {
     }
 
     /// Returns `None` if the table was reset meanwhile, or the snapshot was lost at once.
-    async fn compute_correction(
-        &self,
-        snapshot_id: u64,
-    ) -> Result<Option<UsageCorrection>, Box<dyn Error + Send + Sync>> {
+    async fn compute_correction(&self, snapshot_id: u64) -> Result<Option<UsageCorrection>, CountError> {
         self.handle_snapshot_request(snapshot_id, SnapshotRequest::Create).await?;
         let Some(state) = self.held_snapshots.lock().get_state(snapshot_id) else { return Ok(None) };
         let epoch = state.usage_epoch();
@@ -131,16 +99,13 @@ impl Leader {
                 sleep(self.lease() / POLL_DIVISOR).await;
             }
         };
-        let (transport, nonce) = (self.transport.clone(), self.leadership.generation_nonce());
-        let thread = transport.environment().executor.start_thread("recount")?;
-        let count = AbortOnDropHandle::new(thread.handle().spawn(async move {
-            let roots = state.get_log_trees().map(|(_, tree)| tree.root).chain(state.main_root).collect();
-            count_usage(transport, nonce, roots).await.map(|totals| state.compute_usage_correction(&totals))
-        }));
-        tokio::select! {
+        let count = count_usage(&self.transport, self.leadership.generation_nonce(), &state);
+        let totals = tokio::select! {
             biased;
-            () = hold_snapshot => Ok(None),
-            result = count => Ok(Some(result??)),
-        }
+            () = hold_snapshot => return Ok(None),
+            result = count => result?,
+        };
+        let executor = self.transport.environment().executor;
+        Ok(Some(executor.run_blocking(move || state.compute_usage_correction(&totals)).await))
     }
 }
