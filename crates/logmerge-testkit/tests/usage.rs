@@ -300,8 +300,8 @@ async fn assignment_adopts_a_linked_file_and_is_undone_if_a_project_is_moved_int
     let tree = client.resolve_path("tree").await.unwrap();
     // The walk cannot pass the first level while `client-1` is unreachable and has a lock there.
     let (lock_holder, walker) = (connect_client(cluster).await, connect_client(cluster).await);
-    let locked_file = lock_holder.create_path("tree/locked").await.unwrap();
-    client.resolve_path("tree/locked").await.unwrap();
+    let (locked_file, _) = lock_holder.create(ROOT, "locked", 0o644).await.unwrap();
+    client.rename_path("locked", "tree/locked").await.unwrap();
     locked_file.write_at(0, b"contents").await.unwrap();
     cluster.network().isolate_host("client-1");
     let mut assignment = Box::pin(walker.create_project(admin, tree));
