@@ -45,6 +45,8 @@ enum Rule {
     RepairWaitsForPublication,
     /// Otherwise a rejoined client repeats every record that it has not seen committed.
     ReplayFromSealOutcome,
+    /// One store suffices for a seal only if it has run since the segment's opening.
+    SingleStoreHasNotRestarted,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
@@ -58,8 +60,8 @@ enum SegmentStatus {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Hash)]
 enum ClientStatus {
     #[default]
+    /// Also during a seal, of which the replicated state has no trace.
     Running,
-    Fenced,
     /// Its locks are free.
     Sealed {
         published_count: usize,
@@ -82,6 +84,8 @@ struct ReplicatedState {
 struct Store {
     records: BitSet,
     refused_segments: BitSet,
+    /// The segments that were opened before its last start.
+    earlier_segments: BitSet,
     /// The client may get these confirmations at any later time.
     confirmed_records: BitSet,
     /// The sealer has this store's answer for these.
@@ -103,6 +107,8 @@ struct State {
     committed_count: usize,
     /// The records in the stores' answers to the sealer.
     reported_records: BitSet,
+    /// The segments for which one answer has sufficed.
+    complete_segments: BitSet,
     /// The segments that existed at a disk fault, until its repair.
     unrepaired_segments: Option<BitSet>,
 }
@@ -121,7 +127,6 @@ enum Action {
     /// An ordinary commit of all records, which also ends the client's segments.
     Commit,
     RecordAtWitnesses,
-    Fence,
     SealSegment {
         segment_index: usize,
         store_index: usize,
@@ -135,6 +140,9 @@ enum Action {
     CompleteRepair,
     CrashSealer,
     EmptyDisk {
+        store_index: usize,
+    },
+    RestartStore {
         store_index: usize,
     },
     RevertServers,
@@ -156,7 +164,7 @@ impl State {
     }
 
     fn reset_sealer(&mut self) {
-        self.reported_records = 0;
+        (self.reported_records, self.complete_segments) = (0, 0);
         self.stores.iter_mut().for_each(|store| store.reported_segments = 0);
     }
 
@@ -193,6 +201,7 @@ impl IntentLogModel {
                 *state.replicated.segments.get_mut(state.opened_segment_count)? = SegmentStatus::Open;
                 state.opened_segment_count += 1;
                 state.has_current_segment = true;
+                state.reset_sealer();
             }
             Action::IssueRecord => {
                 let segment_index = state.opened_segment_count.checked_sub(1)?;
@@ -225,6 +234,7 @@ impl IntentLogModel {
                 state
                     .replicated
                     .publish_records(state.replicated.published_records.len()..state.record_segments.len());
+                state.reset_sealer();
             }
             Action::RecordAtWitnesses => {
                 state.witnessed = state.replicated.clone();
@@ -232,25 +242,28 @@ impl IntentLogModel {
                     state.committed_count = state.witnessed.published_records.len();
                 }
             }
-            Action::Fence => {
-                require(state.replicated.client == ClientStatus::Running)?;
-                state.replicated.client = ClientStatus::Fenced;
-            }
             Action::SealSegment { segment_index, store_index } => {
-                require(state.replicated.client == ClientStatus::Fenced)?;
+                require(state.replicated.client == ClientStatus::Running)?;
                 require(state.replicated.segments[segment_index] == SegmentStatus::Open)?;
                 if self.has_rule(Rule::SealedStoreRefusesAppends) {
                     state.stores[store_index].refused_segments |= 1 << segment_index;
                 }
-                state.stores[store_index].reported_segments |= 1 << segment_index;
+                if contains(state.stores[store_index].earlier_segments, segment_index)
+                    && self.has_rule(Rule::SingleStoreHasNotRestarted)
+                {
+                    state.stores[store_index].reported_segments |= 1 << segment_index;
+                } else {
+                    state.complete_segments |= 1 << segment_index;
+                }
                 state.reported_records |=
                     state.stores[store_index].records & state.get_segment_records(segment_index);
             }
             Action::PublishSeal => {
-                require(state.replicated.client == ClientStatus::Fenced)?;
+                require(state.replicated.client == ClientStatus::Running)?;
                 for (index, status) in state.replicated.segments.iter().enumerate() {
                     let answer_count = state.count_stores(|store| contains(store.reported_segments, index));
-                    require(*status != SegmentStatus::Open || answer_count >= SEAL_QUORUM)?;
+                    let is_sealed = answer_count >= SEAL_QUORUM || contains(state.complete_segments, index);
+                    require(*status != SegmentStatus::Open || is_sealed)?;
                 }
                 let reported_records = state.reported_records;
                 state.reset_sealer();
@@ -294,7 +307,14 @@ impl IntentLogModel {
                 let opened_segments = state.get_opened_segments();
                 require(state.unrepaired_segments.replace(opened_segments).is_none())?;
                 let store = &mut state.stores[store_index];
-                store.records = 0;
+                (store.records, store.earlier_segments) = (0, opened_segments);
+                store.refused_segments =
+                    if self.has_rule(Rule::RestartedStoreRefusesAppends) { opened_segments } else { 0 };
+            }
+            Action::RestartStore { store_index } => {
+                let opened_segments = state.get_opened_segments();
+                let store = &mut state.stores[store_index];
+                store.earlier_segments = opened_segments;
                 store.refused_segments =
                     if self.has_rule(Rule::RestartedStoreRefusesAppends) { opened_segments } else { 0 };
             }
@@ -319,11 +339,11 @@ impl Model for IntentLogModel {
 
     fn actions(&self, _: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([OpenSegment, IssueRecord, Commit, RecordAtWitnesses, Fence, PublishSeal, Rejoin]);
+        actions.extend([OpenSegment, IssueRecord, Commit, RecordAtWitnesses, PublishSeal, Rejoin]);
         actions.extend([CompleteRepair, CrashSealer, RevertServers]);
         actions.extend((0..RECORD_COUNT).map(|record_index| Acknowledge { record_index }));
         for store_index in 0..STORE_COUNT {
-            actions.push(EmptyDisk { store_index });
+            actions.extend([EmptyDisk { store_index }, RestartStore { store_index }]);
             actions.extend((0..RECORD_COUNT).map(|record_index| DeliverAppend { record_index, store_index }));
             for segment_index in 0..SEGMENT_COUNT {
                 actions.push(SealSegment { segment_index, store_index });
@@ -340,7 +360,7 @@ impl Model for IntentLogModel {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(DURABILITY, |_, state: &State| match state.replicated.client {
-                ClientStatus::Running | ClientStatus::Fenced => true,
+                ClientStatus::Running => true,
                 ClientStatus::Sealed { published_count } | ClientStatus::Rejoined { published_count } => {
                     state.acknowledged_records >> published_count == 0
                 }
@@ -370,6 +390,7 @@ fn each_omitted_rule_loses_or_repeats_a_record() {
         (Rule::WitnessPublicationBeforeFree, DURABILITY),
         (Rule::RepairWaitsForPublication, DURABILITY),
         (Rule::ReplayFromSealOutcome, ORDER),
+        (Rule::SingleStoreHasNotRestarted, DURABILITY),
     ] {
         let counterexample = find_counterexample(IntentLogModel { omitted_rule: Some(rule) });
         println!("without {rule:?}: {counterexample:?}");

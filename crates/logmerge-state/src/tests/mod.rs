@@ -4,6 +4,7 @@ mod backlog;
 mod commits;
 mod feed;
 mod fuzz;
+mod intents;
 mod ledger_model;
 mod placement;
 mod usage;

@@ -252,7 +252,7 @@ impl BlockClient {
     }
 
     /// Ignores a map older than the cached one, which a deposed leader may send.
-    pub(crate) fn install_map(&self, map: ClusterMap, min_capacity_bytes: Option<u64>) {
+    pub fn install_map(&self, map: ClusterMap, min_capacity_bytes: Option<u64>) {
         let mut placement = self.0.placement.write();
         if map.groups.is_empty() {
             return;

@@ -118,7 +118,9 @@ impl Context {
         sealed_log: IntentLog,
     ) -> Result<Output, SealError> {
         let _permit = self.intents.seal_permits.acquire().await;
-        self.intents.blocks.refresh_map().await?;
+        self.intents
+            .blocks
+            .install_map(self.leadership.read_async(|state| state.cluster_map().clone()).await, None);
         let records = self.seal_segments(client_id, &sealed_log).await?;
         let mut record = None;
         // Records without items have no effect, and a tree cannot be empty.
