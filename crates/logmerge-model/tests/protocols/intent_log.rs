@@ -1,13 +1,15 @@
-//! The seal of an intent log on the stores. The product has no such log; journal/intent-log-model.md has the design.
+//! The seal of an intent log on the stores. See docs/internals/intent-log.md and journal/intent-log-model.md.
 //!
 //! One client appends numbered records to segments on three stores, and acknowledges them before a commit publishes
-//! them. After its fence a sealer closes the segments at the stores, publishes what they hold, and frees its locks.
+//! them. At any time a sealer closes the segments at the stores. It then publishes what they hold and fences the client, in one step.
 //!
 //! No step depends on time. An append may arrive at any later point, repeatedly or never, which covers pauses,
 //! partitions, dead stores and a power cut. The client may continue after its fence, or never return. The faults are:
 //!
 //! - The sealer crashes, any number of times.
 //! - A store restarts without its records and seals, the worst case of an old disk. The next one does so only after a repair.
+//!
+//! A restart on an intact disk is not a step. It only adds refusals, and makes the seal ask a second store.
 //! - All servers restart with the last state that the witnesses recorded.
 
 use stateright::{Model, Property};
@@ -107,7 +109,7 @@ struct State {
     committed_count: usize,
     /// The records in the stores' answers to the sealer.
     reported_records: BitSet,
-    /// The segments for which one answer has sufficed.
+    /// The segments for which the sealer has enough answers.
     complete_segments: BitSet,
     /// The segments that existed at a disk fault, until its repair.
     unrepaired_segments: Option<BitSet>,
@@ -140,9 +142,6 @@ enum Action {
     CompleteRepair,
     CrashSealer,
     EmptyDisk {
-        store_index: usize,
-    },
-    RestartStore {
         store_index: usize,
     },
     RevertServers,
@@ -245,15 +244,20 @@ impl IntentLogModel {
             Action::SealSegment { segment_index, store_index } => {
                 require(state.replicated.client == ClientStatus::Running)?;
                 require(state.replicated.segments[segment_index] == SegmentStatus::Open)?;
+                require(!contains(state.complete_segments, segment_index))?;
                 if self.has_rule(Rule::SealedStoreRefusesAppends) {
                     state.stores[store_index].refused_segments |= 1 << segment_index;
                 }
-                if contains(state.stores[store_index].earlier_segments, segment_index)
-                    && self.has_rule(Rule::SingleStoreHasNotRestarted)
+                state.stores[store_index].reported_segments |= 1 << segment_index;
+                let has_restarted = contains(state.stores[store_index].earlier_segments, segment_index);
+                if state.count_stores(|store| contains(store.reported_segments, segment_index)) >= SEAL_QUORUM
+                    || !(has_restarted && self.has_rule(Rule::SingleStoreHasNotRestarted))
                 {
-                    state.stores[store_index].reported_segments |= 1 << segment_index;
-                } else {
                     state.complete_segments |= 1 << segment_index;
+                    state
+                        .stores
+                        .iter_mut()
+                        .for_each(|store| store.reported_segments &= !(1 << segment_index));
                 }
                 state.reported_records |=
                     state.stores[store_index].records & state.get_segment_records(segment_index);
@@ -261,9 +265,7 @@ impl IntentLogModel {
             Action::PublishSeal => {
                 require(state.replicated.client == ClientStatus::Running)?;
                 for (index, status) in state.replicated.segments.iter().enumerate() {
-                    let answer_count = state.count_stores(|store| contains(store.reported_segments, index));
-                    let is_sealed = answer_count >= SEAL_QUORUM || contains(state.complete_segments, index);
-                    require(*status != SegmentStatus::Open || is_sealed)?;
+                    require(*status != SegmentStatus::Open || contains(state.complete_segments, index))?;
                 }
                 let reported_records = state.reported_records;
                 state.reset_sealer();
@@ -311,13 +313,6 @@ impl IntentLogModel {
                 store.refused_segments =
                     if self.has_rule(Rule::RestartedStoreRefusesAppends) { opened_segments } else { 0 };
             }
-            Action::RestartStore { store_index } => {
-                let opened_segments = state.get_opened_segments();
-                let store = &mut state.stores[store_index];
-                store.earlier_segments = opened_segments;
-                store.refused_segments =
-                    if self.has_rule(Rule::RestartedStoreRefusesAppends) { opened_segments } else { 0 };
-            }
             Action::RevertServers => {
                 state.replicated = state.witnessed.clone();
                 state.reset_sealer();
@@ -343,7 +338,7 @@ impl Model for IntentLogModel {
         actions.extend([CompleteRepair, CrashSealer, RevertServers]);
         actions.extend((0..RECORD_COUNT).map(|record_index| Acknowledge { record_index }));
         for store_index in 0..STORE_COUNT {
-            actions.extend([EmptyDisk { store_index }, RestartStore { store_index }]);
+            actions.push(EmptyDisk { store_index });
             actions.extend((0..RECORD_COUNT).map(|record_index| DeliverAppend { record_index, store_index }));
             for segment_index in 0..SEGMENT_COUNT {
                 actions.push(SealSegment { segment_index, store_index });

@@ -31,6 +31,7 @@ use logmerge_state::{ClusterState, Command, LockHistoryCommand, Output};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
@@ -51,6 +52,8 @@ struct Context {
     shards: Arc<ShardCoordinator>,
     witnesses: Arc<Witnesses>,
     intents: intents::Intents,
+    /// Ends the detached tasks with the service, since a seal can wait indefinitely.
+    stop_token: CancellationToken,
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
     lock_history_update_needed: Notify,
@@ -75,7 +78,8 @@ async fn run_detached<T: Send + 'static, F: Future<Output = Result<T, NotLeader>
     context: &Arc<Context>,
     create_future: impl FnOnce(Arc<Context>) -> F,
 ) -> Result<T, NotLeader> {
-    tokio::spawn(create_future(context.clone())).await.unwrap_or(Err(NotLeader))
+    let task = context.stop_token.clone().run_until_cancelled_owned(create_future(context.clone()));
+    tokio::spawn(task).await.ok().flatten().unwrap_or(Err(NotLeader))
 }
 
 impl Context {
@@ -251,6 +255,7 @@ impl Context {
 pub(crate) struct SessionService {
     context: Arc<Context>,
     _timers: AbortOnDropHandle<()>,
+    _stop_guard: DropGuard,
 }
 
 impl SessionService {
@@ -274,6 +279,7 @@ impl SessionService {
             cluster_state: leadership.state().clone(),
             shards,
             witnesses,
+            stop_token: CancellationToken::new(),
             intents: intents::Intents::new(&server.transport, leadership.generation_nonce()),
             leases: Mutex::default(),
             lock_history_update_needed: Notify::new(),
@@ -308,7 +314,11 @@ impl SessionService {
                 relay_policy.measure_rate(&environment.settings)
             );
         });
-        Self { context, _timers: AbortOnDropHandle::new(timers) }
+        Self {
+            _stop_guard: context.stop_token.clone().drop_guard(),
+            context,
+            _timers: AbortOnDropHandle::new(timers),
+        }
     }
 
     pub fn reference_clock(&self) -> &reference_clock::ReferenceClock {
