@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | `port` | The interface to the kernel and the watchdog | |
 //! | `sharded`, `handles` | Plain data structures | `port` |
-//! | `lease` | The TTLs of attributes and names | The first two rows |
+//! | `lease`, `load` | The TTLs of attributes and names; the counts of requests | The first two rows |
 //! | `names` | Dentries, references to inodes, and directories that other nodes move | The first three rows |
 //! | `attributes` | Permissions, link counts and ACLs | The first three rows |
 //! | `pages` | Regular files' handles, sizes and pages | The first three rows |
@@ -19,6 +19,7 @@ mod attributes;
 mod dispatch;
 mod handles;
 mod lease;
+mod load;
 mod names;
 mod pages;
 pub mod port;
@@ -28,6 +29,7 @@ pub use crate::dispatch::{
     AdapterOptions, AssignmentReply, AttributeReply, Context, CreationReply, LOSSES_XATTR_NAME, LockChange,
     LookupReply, MountState, MountStatus, RESUME_XATTR_NAME, RequestKind, STATUS_XATTR_NAME, run_and_commit,
 };
+pub use crate::load::{FinishedRequest, LoadMonitor, LoadRecorder};
 pub use crate::names::directories::moved_directories::DirectoryLocations;
 pub use crate::pages::OpenReply;
 pub use crate::pages::cache::{WaitingChange, run_until_aborted};

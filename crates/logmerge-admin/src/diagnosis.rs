@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 use futures::future::join_all;
 use logmerge_rpc::messages::{
     ClusterStatus, FailureScope, MAX_CLOCK_LEAD, MAX_SEGMENTS_PER_WRITABLE_SEGMENT, NodeKey, NodeKind,
-    PendingIntentLog, REPLICA_COUNT, RefusedPeer, ServerCondition, StoreMembership, StoreStatus,
+    PendingIntentLog, REPLICA_COUNT, RefusedPeer, ServerCondition, SilentClients, StoreMembership,
+    StoreStatus,
 };
 use logmerge_rpc::{RpcError, Service, Transport};
 use logmerge_runtime::{ByteSize, Settings};
@@ -86,6 +87,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         )
     }));
     problems.extend(status.stores.iter().filter_map(|store| describe_store_problem(store, status, settings)));
+    problems.extend(describe_silent_clients(&status.silent_clients));
     problems.extend(status.store_partitions.iter().map(|partition| {
         format!(
             "Store {} is unreachable for client {} ({}), whose commits wait if another store stops. Check the network and \
@@ -165,6 +167,21 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
     }
     problems.extend(describe_merge_problem(status, settings));
     problems
+}
+
+fn describe_silent_clients(clients: &SilentClients) -> impl Iterator<Item = String> {
+    let problems = clients.latest.iter().map(|client| {
+        format!(
+            "Client {id} ({}) has not renewed its lease for {:.0} s{}. Check that its node is running and reaches the servers \
+             and stores. If it is gone for good, run `logmerge clients evict {id}`.",
+            client.name.escape_debug(),
+            client.silent_seconds,
+            if client.fenced { ", and was fenced" } else { "" },
+            id = client.id,
+        )
+    });
+    let is_truncated = clients.count > clients.latest.len() as u64;
+    problems.chain(is_truncated.then(|| format!("In all, {} clients are silent.", clients.count)))
 }
 
 fn describe_store_outage(status: &ClusterStatus) -> Option<String> {
@@ -423,6 +440,8 @@ mod tests {
             |status| status.unreachable_hosts.push(Default::default()),
             "client 0 () could not reach",
         );
+        assert_problem(|status| status.silent_clients.latest.push(Default::default()), "clients evict 0");
+        assert_problem(|status| status.silent_clients.count = 11, "11 clients are silent");
         assert_problem(|status| status.store_partitions.push(Default::default()), "unreachable for client 0");
         assert_problem(|status| status.pending_intent_logs.push(Default::default()), "or evict it");
         assert_problem(

@@ -8,10 +8,10 @@ mod upgrade;
 use std::time::Duration;
 
 use anyhow::bail;
-use logmerge_format::{ClientId, StoreId};
+use logmerge_format::{ClientId, StoreId, Version};
 use logmerge_rpc::messages::{
-    ClientStatus, ClusterStatus, ContendedDirectory, LeakedBlocks, LostNode, ServerRequest, ServerResponse,
-    StoreMembership,
+    ClientStatus, ClusterStatus, ContendedDirectory, LeakedBlocks, LoadQuery, LoadSummary, LostNode,
+    ServerRequest, ServerResponse, StoreMembership,
 };
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 
@@ -153,6 +153,17 @@ impl AdminClient {
         match self.call_leader(ServerRequest::ListContendedDirectories).await? {
             ServerResponse::ContendedDirectories(directories) => Ok(directories),
             response => bail!("unexpected response to ListContendedDirectories (response={response:?})"),
+        }
+    }
+
+    /// Returns `None` unless an earlier response has shown that the cluster's version has load reports.
+    pub async fn get_load(&self, query: LoadQuery) -> anyhow::Result<Option<LoadSummary>> {
+        if self.transport.environment().cluster_version.get_known_version() < Version::LOAD_REPORTS {
+            return Ok(None);
+        }
+        match self.call_leader(ServerRequest::GetLoad(query)).await? {
+            ServerResponse::Load(summary) => Ok(Some(*summary)),
+            response => bail!("unexpected response to GetLoad (response={response:?})"),
         }
     }
 

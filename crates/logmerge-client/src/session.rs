@@ -1,5 +1,7 @@
 //! The registration with the leader, and the current stream to it.
 
+use std::time::Duration;
+
 use logmerge_format::{ClientId, InodeNumber};
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
@@ -58,6 +60,10 @@ pub(crate) struct Session {
     stream: Option<Stream>,
     /// As last reported to the leader.
     store_stall: Option<StoreStall>,
+    /// How long the oldest commit has made no progress.
+    pub commit_stall_duration: Duration,
+    /// The stores that answered the last probe are too few for a commit.
+    pub lacks_writable_stores: bool,
 }
 
 impl Session {

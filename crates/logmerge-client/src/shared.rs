@@ -4,8 +4,8 @@ use std::sync::{Arc, Weak};
 
 use logmerge_btree::NodeReader;
 use logmerge_format::{InodeNumber, Key};
-use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{ClientLockMessage, ClientMessage, RequestId};
+use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::Settings;
 use logmerge_store::BlockClient;
 use parking_lot::RwLock;
@@ -38,6 +38,7 @@ pub struct ClientOptions {
 
 pub(crate) struct Shared {
     pub transport: Transport,
+    pub server_client: ServerClient,
     pub options: ClientOptions,
     pub metrics: ClientMetrics,
     pub signals: Arc<Signals>,

@@ -26,6 +26,8 @@ impl Version {
     pub const USAGE: Self = Self(5);
     /// Clients may append to intent logs.
     pub const INTENT_LOG: Self = Self(5);
+    /// Mounts report their load, and the status lists silent clients.
+    pub const LOAD_REPORTS: Self = Self(5);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(5);
 

@@ -223,6 +223,16 @@ impl FileSystem {
         self.shared.client.get_registration()
     }
 
+    /// Returns why operations would wait for long, if they would. It does not ask the cluster.
+    pub fn find_outage(&self) -> Option<crate::Outage> {
+        self.shared.client.find_outage()
+    }
+
+    /// Sets the load that `logmerge top` shows for this client. Returns the time until the next report, if a leader has accepted it.
+    pub async fn report_load(&self, report: crate::LoadReport) -> Option<Duration> {
+        self.shared.client.report_load(report).await
+    }
+
     /// How often this client has been fenced and has rejoined.
     pub fn fence_count(&self) -> u64 {
         self.shared.fence_count.load(Ordering::Acquire)

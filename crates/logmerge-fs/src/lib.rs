@@ -68,7 +68,10 @@ pub use logmerge_client::{
     run_in_background,
 };
 pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, ProjectId, Sequence, Timestamp};
-pub use logmerge_rpc::messages::{ClientRegistration, RaftPosition, Refusal, RefusalReason, SpaceStatus};
+pub use logmerge_rpc::messages::{
+    ClientRegistration, LATENCY_BUCKET_COUNT, LoadCounts, LoadReport, MAX_REPORTED_UIDS, Outage,
+    RaftPosition, Refusal, RefusalReason, SpaceStatus,
+};
 pub use pages::{ContentsVersion, MapperId};
 pub use permissions::{CheckedItem, Credentials};
 pub use pins::InodePin;

@@ -43,6 +43,7 @@ pub struct Mount {
     _lease_task: AbortOnDropHandle<()>,
     _cleanup_task: AbortOnDropHandle<()>,
     _writeback_task: AbortOnDropHandle<()>,
+    _load_task: AbortOnDropHandle<()>,
     /// Keeps the mounted directory usable after its removal.
     _subdirectory: Option<Directory>,
     /// Occupies, without touching it, the request buffer that `fuser` frees after the handshake. The allocator
@@ -85,6 +86,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let state = Arc::new(MountState::new(file_system.clone(), port.clone(), locations, adapter_options));
     let (handler, path) =
         (RequestHandler::new(state.clone(), port.clone(), device_commits.clone()), mount_point.clone());
+    let monitor_load = handler.monitor_load();
     let start_session = move || {
         filter_loader_variables(&path);
         let session = handler.start_session().map_err(|error| describe_mount_error(error, &path))?;
@@ -130,6 +132,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
         _writeback_task: AbortOnDropHandle::new(tokio::spawn(
             state.clone().commit_modified_pages_periodically(),
         )),
+        _load_task: AbortOnDropHandle::new(tokio::spawn(monitor_load)),
         _cleanup_task: AbortOnDropHandle::new(tokio::spawn(state.clone().remove_unused_records())),
         state,
         port,

@@ -37,6 +37,8 @@ pub struct LockTimeouts {
 
     /// 1 s: between lease renewals, and between checks for stalled stores.
     pub renewal_period: Duration,
+    /// 2 s: between the load reports of a mount, unless the leader asks for more.
+    pub load_report_period: Duration,
     /// 1 s: a client stops waiting for one attempt to reach a relay or a shard host.
     pub connect_timeout: Duration,
     /// 1 s: the end of a stream that has lasted this long resets the backoff.
@@ -97,6 +99,7 @@ impl Settings {
             idle_intent_timeout: lease,
 
             renewal_period: lease / 10,
+            load_report_period: lease / 5,
             connect_timeout: lease / 10,
             stable_stream_duration: lease / 10,
             ready_timeout: lease / 2,

@@ -2,6 +2,7 @@
 
 mod commands;
 mod faults;
+mod load_text;
 mod local_cluster;
 mod log_writer;
 mod metrics_endpoint;
@@ -163,6 +164,7 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
 fn main() -> std::process::ExitCode {
     let mut refusal_status = 1;
     let result = match std::env::args_os().nth(1).unwrap_or_default().to_str() {
+        Some(mount_control::MOUNT_CALL_ARGUMENT) => return mount_control::run_mount_call(),
         Some(logmerge_fuse::WATCHDOG_ARGUMENT) => commands::mount::run_watchdog(),
         Some(logmerge_fuse::TLB_BARRIER_ARGUMENT) => logmerge_fuse::run_tlb_barriers().map_err(Into::into),
         _ => {

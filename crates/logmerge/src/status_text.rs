@@ -16,6 +16,11 @@ pub fn format_row(label: &str, value: impl Display) -> String {
     format!("{label:<11} {value}")
 }
 
+/// A silent client counts here, although it is no reason to delay the stop of a node.
+pub fn is_healthy(status: &ClusterStatus) -> bool {
+    status.healthy && status.silent_clients.recent_count == 0
+}
+
 pub fn format_summary(status: &ClusterStatus, settings: &Settings) -> Vec<String> {
     let ClusterStatus { backlog, main_tree, space, merge, .. } = status;
     let [used, capacity, available] =
@@ -38,8 +43,13 @@ pub fn format_summary(status: &ClusterStatus, settings: &Settings) -> Vec<String
         None => "idle".into(),
     };
     vec![
-        format_row("health", if status.healthy { "healthy" } else { "DEGRADED" }),
-        format_row("clients", status.clients),
+        format_row("health", if is_healthy(status) { "healthy" } else { "DEGRADED" }),
+        match status.silent_clients.count {
+            0 => format_row("clients", status.clients),
+            silent_count => {
+                format_row("clients", format!("{} registered, {silent_count} SILENT", status.clients))
+            }
+        },
         format_row(
             "commits",
             format!("{}, {} requests throttled", status.commit_count, status.throttled_count),

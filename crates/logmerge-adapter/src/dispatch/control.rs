@@ -2,7 +2,7 @@
 //!
 //! The kernel checks no permission for a `system` xattr, and so sends no other request that could wait for the cluster.
 
-use logmerge_fs::{Bytes, Error, Refusal, Result};
+use logmerge_fs::{Bytes, Error, Outage, Refusal, Result};
 use serde::{Deserialize, Serialize};
 
 use super::context::Context;
@@ -17,17 +17,20 @@ const MAX_LISTED_REFUSALS: usize = 1000;
 /// What a mount knows of itself without the cluster.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MountStatus {
-    /// Whether the mount accepts the changes of every uid.
+    /// Whether the mount has no outage, and accepts the changes of every uid.
     pub healthy: bool,
+    pub outage: Option<Outage>,
     pub refusals: Vec<Refusal>,
 }
 
 impl Context {
     pub(super) async fn encode_status(&self) -> Result<Bytes> {
         self.file_system.wait_for_lost_lock_closes().await;
+        // A replay ends after its refusals are set.
+        let outage = self.load.find_outage();
         let mut refusals = self.file_system.list_refusals();
         refusals.truncate(MAX_LISTED_REFUSALS);
-        let status = MountStatus { healthy: refusals.is_empty(), refusals };
+        let status = MountStatus { healthy: outage.is_none() && refusals.is_empty(), outage, refusals };
         serde_json::to_vec(&status).map(Bytes::from).map_err(|error| Error::new(libc::EIO, error))
     }
 

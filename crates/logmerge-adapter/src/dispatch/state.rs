@@ -9,6 +9,7 @@ use logmerge_fs::{FileSystem, InodeNumber};
 use super::commits::MountCommits;
 use crate::attributes::{KernelAttributes, PendingAssignments};
 use crate::lease::KernelTtls;
+use crate::load::LoadMonitor;
 use crate::names::KernelNames;
 use crate::names::directories::KernelDirectories;
 use crate::names::directories::moved_directories::DirectoryLocations;
@@ -36,6 +37,7 @@ pub struct MountState {
     pub directories: Arc<KernelDirectories>,
     pub(super) names: KernelNames,
     pub commits: MountCommits,
+    pub load: LoadMonitor,
     /// Whether the kernel counts a page as written back only once its WRITE has been answered.
     pub waits_for_writebacks: AtomicBool,
 }
@@ -50,7 +52,9 @@ impl MountState {
     ) -> Self {
         let ttls = Arc::new(KernelTtls::new(file_system.environment(), port.clone()));
         file_system.set_external_cache(ttls.clone());
-        let files = Arc::new(OpenFiles::new(file_system.clone(), port.clone(), ttls.clone()));
+        let load = LoadMonitor::new(file_system.clone());
+        let files =
+            Arc::new(OpenFiles::new(file_system.clone(), port.clone(), ttls.clone(), load.recorder.clone()));
         let attributes = KernelAttributes::new(file_system.clone(), files.clone(), port.clone());
         let directories =
             Arc::new(KernelDirectories::new(file_system.clone(), port.clone(), ttls.clone(), locations));
@@ -59,6 +63,7 @@ impl MountState {
             names: KernelNames::default(),
             commits: MountCommits::new(file_system.clone(), files.clone(), port.clone()),
             waits_for_writebacks: AtomicBool::new(false),
+            load,
             options,
             port,
             ttls,

@@ -22,6 +22,7 @@ pub use self::resize::Assignment;
 use self::writebacks::Writebacks;
 use crate::handles::HandleTable;
 use crate::lease::KernelTtls;
+use crate::load::LoadRecorder;
 use crate::pages::cache::{CacheHandle, FileCaches};
 use crate::port::{FileHandle, Port, ThreadStatus};
 
@@ -47,10 +48,16 @@ pub struct OpenFiles {
     /// Whether the kernel can map a file that is open for direct I/O.
     has_direct_io_mmap: AtomicBool,
     port: Arc<dyn Port>,
+    load: Arc<LoadRecorder>,
 }
 
 impl OpenFiles {
-    pub fn new(file_system: FileSystem, port: Arc<dyn Port>, ttls: Arc<KernelTtls>) -> Self {
+    pub fn new(
+        file_system: FileSystem,
+        port: Arc<dyn Port>,
+        ttls: Arc<KernelTtls>,
+        load: Arc<LoadRecorder>,
+    ) -> Self {
         Self {
             caches: FileCaches::new(file_system, port.clone(), ttls),
             writebacks: Arc::new(Writebacks::new(port.clone())),
@@ -59,6 +66,7 @@ impl OpenFiles {
             process_ids: ProcessIds::default(),
             has_direct_io_mmap: AtomicBool::new(false),
             port,
+            load,
         }
     }
 

@@ -46,6 +46,7 @@ impl OpenFiles {
             )?;
             let read_length: usize = slices.iter().map(Bytes::len).sum();
             if !open_file.uses_page_cache || [0, length].contains(&read_length) {
+                self.load.record_read(file_system.caller(), read_length);
                 return Ok(Some(slices));
             }
             let phase = self.port.get_phase();
@@ -53,6 +54,7 @@ impl OpenFiles {
             if let Some(_size) = Box::pin(open_file.cache.fix_size(&file, end_offset, thread_id)).await?
                 && self.port.try_send_reply(phase, request_id, CancellableReply::Data(&slices))
             {
+                self.load.record_read(file_system.caller(), read_length);
                 return Ok(None);
             }
         }
@@ -91,6 +93,7 @@ impl OpenFiles {
                     || open_file.cache.accepts_padding(&read, offset + read_length as u64).await)
                     && self.port.try_send_reply(phase, request_id, CancellableReply::Data(&slices))
                 {
+                    self.load.record_read(file_system.caller(), read_length);
                     return Ok(());
                 }
             }

@@ -1,6 +1,7 @@
 //! The client's public handle. `driver` creates it.
 
 mod advisory;
+mod health;
 mod inode_uses;
 pub(crate) mod listings;
 pub(crate) mod move_locks;

@@ -62,6 +62,7 @@ impl Client {
                 state: StateLock::new(State::new(environment, metrics.clone(), signals.clone())),
                 listener: RwLock::default(),
                 transport,
+                server_client,
                 options,
                 metrics,
                 signals,
@@ -73,7 +74,7 @@ impl Client {
             let connection = tokio::select! {
                 biased;
                 result = find_first_leader(&shared) => result.map_err(ClientError::Refused)?,
-                never = learn_leader_address(&shared, &server_client) => match never {},
+                never = learn_leader_address(&shared) => match never {},
             };
             supervisor.spawn_task("session", run_session(shared.clone(), connection));
             supervisor.spawn_task("invalidations", run_invalidations(shared.clone(), invalidations));
@@ -82,20 +83,20 @@ impl Client {
             supervisor.spawn_task("lock_confirmations", run_lock_confirmations(shared.clone()));
             supervisor.spawn_task("inode_events", run_inode_events(shared.clone()));
             shared.wait_until(|state| state.session.client_id()).await?;
-            supervisor.spawn_task("node_reports", run_node_reports(shared.clone(), server_client));
+            supervisor.spawn_task("node_reports", run_node_reports(shared.clone()));
             Ok(Self::new(shared, supervisor.into_tasks()))
         })
     }
 }
 
-async fn run_node_reports(shared: Arc<Shared>, server_client: ServerClient) {
+async fn run_node_reports(shared: Arc<Shared>) {
     let get_node = || shared.state.read().session.client_id().map(Into::into);
-    match server_client.repeat_reports(String::new(), get_node).await {}
+    match shared.server_client.clone().repeat_reports(String::new(), get_node).await {}
 }
 
 /// The leader may have moved since the configuration file was written. A request that finds no leader looks up its address.
-async fn learn_leader_address(shared: &Shared, server_client: &ServerClient) -> Infallible {
+async fn learn_leader_address(shared: &Shared) -> Infallible {
     shared.sleep_before_retry(4).await;
-    _ = server_client.call(ServerRequest::GetClusterMap).await;
+    _ = shared.server_client.call(ServerRequest::GetClusterMap).await;
     std::future::pending().await
 }

@@ -19,7 +19,10 @@ pub(super) async fn report_unreachable_stores(shared: &Shared) -> Infallible {
         let store_ids = Box::pin(shared.blocks.probe_stores()).await;
         // A report is repeated, since the leader may have changed.
         if std::mem::replace(&mut had_failure, !store_ids.is_empty()) || had_failure {
-            shared.state.lock().send(ClientMessage::SetUnreachableStores(store_ids));
+            let lacks_writable_stores = !shared.blocks.can_write_without(&store_ids);
+            let mut state = shared.state.lock();
+            state.session.lacks_writable_stores = lacks_writable_stores;
+            state.send(ClientMessage::SetUnreachableStores(store_ids));
         }
     }
 }

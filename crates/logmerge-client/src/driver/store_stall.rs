@@ -1,6 +1,7 @@
 //! Tells the leader which stores a stalled client cannot reach, so that it can distinguish a partition from a store outage.
 
 use std::convert::Infallible;
+use std::time::Duration;
 
 use logmerge_rpc::messages::StoreStall;
 use tokio::time::sleep;
@@ -16,6 +17,8 @@ pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
         let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
         let mut state = shared.state.lock();
         let is_commit_stalled = !state.items.frozen().is_empty() && progress_count == previous_count;
+        let stall_duration = &mut state.session.commit_stall_duration;
+        *stall_duration = if is_commit_stalled { *stall_duration + period } else { Duration::ZERO };
         let is_stalled = is_commit_stalled || state.has_recent_load_failure();
         // A load from silent stores is slow before it fails.
         let has_slow_load = state.revocation_delays.has_slow_load_within(period, state.get_monotonic_time());

@@ -5,6 +5,7 @@ use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::path::Path;
 use std::sync::atomic::Ordering;
+use std::time::Instant;
 
 use fuser::*;
 use logmerge_adapter::RequestKind::{
@@ -36,7 +37,7 @@ impl RequestHandler {
         for (node_id, lookup_count) in lookup_counts {
             self.state.forget_inode(self.to_inode(node_id), lookup_count);
         }
-        self.port.threads.finish_request(running_request);
+        self.port.threads.finish_request(running_request, Instant::now());
     }
 
     fn remove_entry(
@@ -376,12 +377,16 @@ impl Filesystem for RequestHandler {
         };
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.respond(Uninterruptible, request, reply, send_written, |context| async move {
-                Ok((length, context.files.write_pages_back(&context.caller, write).await?))
+                let guard = context.files.write_pages_back(&context.caller, write).await?;
+                context.load.recorder.record_write(context.caller.caller(), length as usize);
+                Ok((length, guard))
             });
         }
         let inode = self.to_inode(inode);
         self.respond(Mutation, request, reply, send_written, |context| async move {
-            Ok((length, context.write_file(inode, write).await?))
+            let guard = context.write_file(inode, write).await?;
+            context.load.recorder.record_write(context.caller.caller(), length as usize);
+            Ok((length, guard))
         });
     }
 

@@ -12,11 +12,14 @@ use std::io;
 use std::mem::ManuallyDrop;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use fuser::{Config, Errno, INodeNo, Request, RequestId, Session, SessionACL};
 use futures::future::Either;
 use logmerge_adapter::sharded::Sharded;
-use logmerge_adapter::{Context, MountState, RequestKind, port, run_and_commit, run_until_aborted};
+use logmerge_adapter::{
+    Context, FinishedRequest, MountState, RequestKind, port, run_and_commit, run_until_aborted,
+};
 use logmerge_fs::{Caller, Error, InodeNumber, Result};
 use logmerge_runtime::{Counter, HashMap, poll_woken_futures, spawn_when_woken};
 use tokio::runtime::Handle;
@@ -53,6 +56,8 @@ struct PendingRequest {
     thread_id: u32,
     kind: RequestKind,
     abort_token: CancellationToken,
+    /// `None` if it may wait for a file lock.
+    start_time: Option<Instant>,
 }
 
 pub struct RequestHandler {
@@ -87,6 +92,18 @@ impl RequestHandler {
             self.device_commits.attach_mount_device(&self.state, directory)
         })?;
         Ok((Session::from_fd(self, device, SessionACL::All, config)?, detached_mount))
+    }
+
+    /// Returns the task that updates the mount's metrics and reports its load.
+    pub fn monitor_load(&self) -> impl Future<Output = ()> + use<> {
+        let (state, pending_requests) = (self.state.clone(), self.pending_requests.clone());
+        let measure_longest_wait = move || {
+            let shards = pending_requests.iter_shards();
+            let start_times = shards
+                .filter_map(|requests| requests.values().filter_map(|request| request.start_time).min());
+            start_times.min().map_or(Duration::ZERO, |start_time| start_time.elapsed())
+        };
+        async move { match state.load.run(measure_longest_wait).await {} }
     }
 
     fn to_inode(&self, node_id: INodeNo) -> InodeNumber {
@@ -133,19 +150,31 @@ impl RequestHandler {
             populate_request_buffer(request);
         }
         let (is_mutation, is_removal) = (kind.is_mutation(), matches!(kind, RequestKind::Removal));
+        let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };
+        let start_time =
+            (!matches!(kind, RequestKind::Interruptible(_))).then_some(running_request.start_time);
+        // Returns the time of the reply.
         let finish = move |state: &MountState, result: Result<T>| {
             if is_mutation && result.is_err() {
                 state.ttls.invalidate_changed_items();
             }
+            let result = result.map_err(|error| match error.errno() {
+                libc::EINTR if is_removal => libc::ECANCELED,
+                _ => state.convert_error(thread_id, &error),
+            });
+            let errno = result.as_ref().err().copied();
             match result {
                 Ok(output) => send(reply, output),
-                Err(error) if is_removal && error.errno() == libc::EINTR => {
-                    reply.send_error(Errno::ECANCELED)
-                }
-                Err(error) => reply.send_error(Errno::from_i32(state.convert_error(thread_id, &error))),
+                Err(errno) => reply.send_error(Errno::from_i32(errno)),
             }
+            let end_time = Instant::now();
+            let latency = start_time.map(|start_time| end_time - start_time);
+            state
+                .load
+                .recorder
+                .record_request(caller, FinishedRequest { is_change: is_mutation, latency, errno });
+            end_time
         };
-        let caller = Caller { id: thread_id, uid: request.uid().unwrap_or(u32::MAX) };
         let (context, _runtime_guard) =
             (Context::new(state, caller, port::RequestId(request_id.0)), self.runtime.enter());
         // SQLite commits a transaction by removing its journal under an `fcntl` lock, and by default does not sync that.
@@ -158,26 +187,32 @@ impl RequestHandler {
             ))),
             None => Either::Right(operation(context)),
         };
-        match poll_woken_futures(|| poll_once(start_operation)) {
+        let end_time = match poll_woken_futures(|| poll_once(start_operation)) {
             Ok(result) => finish(state, result),
-            Err(future) => self.defer_request(kind, request, abort_token.unwrap_or_default(), future, finish),
-        }
-        self.port.threads.finish_request(running_request);
+            Err(future) => {
+                let abort_token = abort_token.unwrap_or_default();
+                self.defer_request(
+                    request_id,
+                    PendingRequest { thread_id, kind, abort_token, start_time },
+                    future,
+                    finish,
+                );
+                Instant::now()
+            }
+        };
+        self.port.threads.finish_request(running_request, end_time);
     }
 
     fn defer_request<T: Send>(
         &self,
-        kind: RequestKind,
-        request: &Request,
-        abort_token: CancellationToken,
+        request_id: RequestId,
+        pending_request: PendingRequest,
         future: impl Future<Output = Result<T>> + Send + 'static,
-        finish: impl FnOnce(&MountState, Result<T>) + Send + 'static,
+        finish: impl FnOnce(&MountState, Result<T>) -> Instant + Send + 'static,
     ) {
         self.deferred_counter.inc();
-        let request_id = request.request_id();
         let (state, pending_requests) = (self.state.clone(), self.pending_requests.clone());
-        let pending_request =
-            PendingRequest { thread_id: request.pid(), kind, abort_token: abort_token.clone() };
+        let abort_token = pending_request.abort_token.clone();
         pending_requests.lock_shard(request_id).insert(request_id, pending_request);
         spawn_when_woken(async move {
             let max_delay = state.file_system.environment().settings.lease / 4;

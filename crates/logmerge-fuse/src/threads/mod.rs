@@ -56,7 +56,7 @@ pub struct RequestThreads {
 
 #[must_use = "pass it to finish_request"]
 pub struct RunningRequest {
-    start_time: Instant,
+    pub start_time: Instant,
     has_new_caller: bool,
 }
 
@@ -95,8 +95,7 @@ impl RequestThreads {
     }
 
     /// Returns when this thread is to read the next request.
-    pub fn finish_request(&self, request: RunningRequest) {
-        let now = Instant::now();
+    pub fn finish_request(&self, request: RunningRequest, now: Instant) {
         let work_duration = now - request.start_time;
         match self.placement.as_ref().and_then(|placement| placement.finish_request()) {
             None if self.acquire_reader_role(now, work_duration) => {}

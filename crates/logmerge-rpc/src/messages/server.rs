@@ -8,9 +8,9 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LeakedBlocks, LedgerChanges, LedgerPage,
-    LostNode, NodeReport, Project, ProjectRequest, RaftPosition, RecoveryAssessment, ServedGeneration,
-    ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest, SnapshotResponse, StoreMembership,
-    UpgradeStatus, WitnessRecord, WorkerRequest, WorkerResponse,
+    LoadQuery, LoadReport, LoadSummary, LostNode, NodeReport, Project, ProjectRequest, RaftPosition,
+    RecoveryAssessment, ServedGeneration, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest,
+    SnapshotResponse, StoreMembership, UpgradeStatus, WitnessRecord, WorkerRequest, WorkerResponse,
 };
 use crate::Role;
 
@@ -109,6 +109,12 @@ pub enum ServerRequest {
     GetServerAddresses(()),
     #[serde(with = "VariantSince::<5>")]
     Project(ProjectRequest),
+    /// Clients. Answered by `LoadAccepted`.
+    #[serde(with = "VariantSince::<5>")]
+    ReportLoad((ClientId, Box<LoadReport>)),
+    /// Administrators. Answered by `Load`.
+    #[serde(with = "VariantSince::<5>")]
+    GetLoad(LoadQuery),
 }
 
 /// Identifies a client even to a cluster that has been restored since, and has issued its id again.
@@ -172,6 +178,11 @@ pub enum ServerResponse {
     ServerAddresses(Vec<String>),
     #[serde(with = "VariantSince::<5>")]
     Projects(Vec<(ProjectId, Project)>),
+    /// The time until the client's next report.
+    #[serde(with = "VariantSince::<5>")]
+    LoadAccepted(std::time::Duration),
+    #[serde(with = "VariantSince::<5>")]
+    Load(Box<LoadSummary>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -9,12 +9,14 @@ use super::{OutdatedFile, RefusalReason, ServerCondition, ServerId, ShardLoad, S
 
 pub const MAX_CONTENDED_DIRECTORIES: usize = 10;
 pub const MAX_BLOCKING_CLIENTS: usize = 10;
+pub const MAX_SILENT_CLIENTS: usize = 10;
 pub const MAX_STORE_PARTITIONS: usize = 10;
 pub const MAX_CLIENT_REFUSALS: usize = 4096;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct ClusterStatus {
     /// Every server, shard server and store is up and has caught up, no client is overdue, and no intent log is pending.
+    /// `logmerge status` also clears it for [`SilentClients::recent_count`].
     pub healthy: bool,
     /// A server index.
     pub leader: Option<u32>,
@@ -67,6 +69,8 @@ pub struct ClusterStatus {
     pub outdated_files: Vec<OutdatedFile>,
     #[serde(with = "FieldSince::<5>")]
     pub pending_intent_logs: Vec<super::PendingIntentLog>,
+    #[serde(with = "FieldSince::<5>")]
+    pub silent_clients: SilentClients,
 }
 
 /// The stores that fail together, from the fewest to the most.
@@ -233,6 +237,25 @@ pub struct BlockingClient {
     pub waited_seconds: f64,
     /// It has missed the deadline, so it gets no lease renewal until it answers.
     pub overdue: bool,
+}
+
+/// The clients whose leases have expired, and that have neither rejoined nor been evicted.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SilentClients {
+    pub count: u64,
+    /// Those that have been silent for less than 18 leases, after which a client counts as gone.
+    pub recent_count: u64,
+    /// The shortest silence is first.
+    pub latest: Vec<SilentClient>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct SilentClient {
+    pub id: ClientId,
+    pub name: String,
+    /// The time since its last renewal, or since the start of the leader's term.
+    pub silent_seconds: f64,
+    pub fenced: bool,
 }
 
 /// A follower or shard server that gets no lock shards, because a client could not reach it.

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use super::client_load::LoadReports;
 use super::health::{LagDetector, StoreHealth};
 use super::snapshots::HeldSnapshots;
 use super::store_probe::count_writable_groups;
@@ -42,6 +43,7 @@ pub(super) struct Leader {
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,
     pub held_snapshots: Mutex<HeldSnapshots>,
     pub node_reports: Arc<Mutex<NodeReports>>,
+    pub load_reports: Mutex<LoadReports>,
     pub start_time: Instant,
 }
 
@@ -114,6 +116,7 @@ impl Leader {
             server_lags: Mutex::default(),
             held_snapshots: Mutex::default(),
             node_reports: Arc::default(),
+            load_reports: Mutex::default(),
             start_time: Instant::now(),
         }
     }

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod block_verification;
+mod client_load;
 mod context;
 mod digests;
 mod health;

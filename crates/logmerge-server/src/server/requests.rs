@@ -40,6 +40,8 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
             NodeKind::Client => &[Role::Client, Role::Admin],
         },
         ReportClientExit(_) => &[Role::Client, Role::Admin],
+        ReportLoad(_) => &[Role::Client, Role::Admin],
+        GetLoad(_) => &[Role::Admin],
         GetUpgradeStatus | FinalizeUpgrade(_) => &[Role::Admin],
         SetMergePaused(_)
         | Finalize
@@ -305,6 +307,12 @@ impl Leader {
                     self.leadership.read_async(|state| state.server_addresses().to_vec()).await;
                 ServerResponse::NodeAccepted { server_addresses }
             }
+            ServerRequest::ReportLoad((client_id, report)) => {
+                ServerResponse::LoadAccepted(self.record_load_report(client_id, *report).await?)
+            }
+            ServerRequest::GetLoad(query) => ServerResponse::Load(Box::new(
+                self.summarize_load(self.read_confirmed_state().await?, query).await,
+            )),
             ServerRequest::GetUpgradeStatus => {
                 ServerResponse::UpgradeStatus(self.build_upgrade_status(&self.read_confirmed_state().await?))
             }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use logmerge_format::StoreId;
+use logmerge_format::{StoreId, Version};
 use logmerge_rpc::messages::{
     ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerCondition, ServerStatus,
     ShardServerStatus, SpaceStatus, StoreStatus, UnreachableHost,
@@ -128,6 +128,9 @@ impl Leader {
         }
         for host in &mut status.unreachable_hosts {
             host.client_name.extend(find_name(host.client_id));
+        }
+        if self.leadership.version() >= Version::LOAD_REPORTS {
+            status.silent_clients = self.sessions.list_silent_clients(state);
         }
         status.refusals = self.sessions.list_refusals();
         for refusal in &mut status.refusals {
@@ -314,6 +317,7 @@ fn set_gauges(environment: &Environment, status: &ClusterStatus) {
         ),
         ("cluster_clients", "Registered clients", status.clients),
         ("cluster_blocking_clients", "Clients that delay others", status.blocking_clients.len() as u64),
+        ("cluster_silent_clients", "Clients whose leases have expired", status.silent_clients.count),
         ("cluster_commits", "Commits applied since format", status.commit_count),
         ("cluster_throttled_requests", "Credit requests slowed in this term", status.throttled_count),
         ("backlog_trees", "Finalized, unmerged log trees", backlog.trees),

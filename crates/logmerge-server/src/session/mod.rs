@@ -6,6 +6,7 @@ mod lease;
 pub(crate) mod receive_progress;
 mod reference_clock;
 mod relay_policy;
+mod silent_clients;
 mod soft_state;
 mod store_partitions;
 mod stream;
@@ -56,6 +57,7 @@ struct Context {
     stop_token: CancellationToken,
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
+    fenced_clients: Mutex<silent_clients::FencedClients>,
     lock_history_update_needed: Notify,
     /// Held for writing while no client may register.
     registration_lock: tokio::sync::RwLock<()>,
@@ -136,8 +138,9 @@ impl Context {
 
     async fn register_client(&self, name: String, lease: Duration) -> Result<Output, NotLeader> {
         let _permit = self.registration_lock.read().await;
-        let output = self.leadership.propose(Command::RegisterClient { name, lease }).await?;
+        let output = self.leadership.propose(Command::RegisterClient { name: name.clone(), lease }).await?;
         if let Output::Registered(client_id) = output {
+            self.fenced_clients.lock().record_registration(&name);
             self.add_client(client_id, lease);
         }
         Ok(output)
@@ -244,7 +247,9 @@ impl Context {
             } else {
                 self.leadership.set_batch_interval(Duration::ZERO);
             }
-            for client_id in self.run_tick(&merge_request) {
+            let due_ids = self.run_tick(&merge_request);
+            self.record_expired_clients(&due_ids);
+            for client_id in due_ids {
                 tracing::warn!(client_id = client_id.0, "fencing a client whose lease expired");
                 fences.push(self.fence_expired_client(client_id));
             }
@@ -282,6 +287,7 @@ impl SessionService {
             stop_token: CancellationToken::new(),
             intents: intents::Intents::new(&server.transport, leadership.generation_nonce()),
             leases: Mutex::default(),
+            fenced_clients: Mutex::default(),
             lock_history_update_needed: Notify::new(),
             registration_lock: tokio::sync::RwLock::default(),
             stream_counter: Arc::default(),
@@ -341,7 +347,7 @@ impl SessionService {
         if let Some(lease) = self.context.get_lease(client_id) {
             lease.lock().stop_renewals();
         }
-        eviction.await.map(drop)
+        eviction.await.map(|_| self.context.fenced_clients.lock().remove_client(client_id))
     }
 
     /// Fences at once a client that is known to answer from no cache.

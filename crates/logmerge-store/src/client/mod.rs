@@ -188,6 +188,16 @@ impl BlockClient {
         store_ids
     }
 
+    /// Whether enough placement groups for a writer have a majority of stores that are not in `store_ids`.
+    pub fn can_write_without(&self, store_ids: &[StoreId]) -> bool {
+        self.get_cached_placement().is_none_or(|placement| {
+            let groups = &placement.map.groups;
+            let writable_count =
+                groups.iter().filter(|group| group.has_majority(|id| !store_ids.contains(&id))).count();
+            writable_count * logmerge_rpc::messages::MAX_SEGMENTS_PER_WRITABLE_SEGMENT >= groups.len()
+        })
+    }
+
     /// Sends an empty read to every store. Returns those that could not be reached.
     pub async fn probe_stores(&self) -> Vec<StoreId> {
         let Ok(placement) = self.get_placement().await else { return Vec::new() };

@@ -11,11 +11,11 @@ use crate::mount_control::{describe_refusal, read_mount_status};
 use crate::options::GlobalOptions;
 use crate::process::{print_json, print_line};
 use crate::progress::wait_with_progress;
-use crate::status_text::{format_rollback, format_servers, format_stores, format_summary};
+use crate::status_text::{format_rollback, format_servers, format_stores, format_summary, is_healthy};
 
 const EXAMPLES: &str =
     "Exits 0 if a leader answered, whether or not the cluster is healthy. Bytes count one replica.
-With PATH it asks only that mount, needs no credentials, and exits 1 if the mount refuses a user's changes or does not answer.
+With PATH it asks only that mount, needs no credentials, and exits 1 if the mount cannot serve, refuses a user's changes or does not answer.
 
 Examples:
   logmerge status
@@ -35,7 +35,7 @@ pub struct Arguments {
     /// List every store, instead of a summary of the healthy ones if there are more than eight
     #[arg(long, conflicts_with = "path")]
     all_stores: bool,
-    /// First wait until the cluster is healthy and no replica is moving, so that it is safe to stop a node
+    /// First wait until the cluster is healthy and no replica is moving, so that it is safe to stop a node. It waits for no silent client
     #[arg(long)]
     wait: bool,
     /// How long to wait for a leader, or for the mount
@@ -71,6 +71,7 @@ pub async fn run(
     find_refusals(&transport, &mut status).await;
     let problems = list_problems(&status, settings);
     if json {
+        status.healthy = is_healthy(&status);
         return print_json(&StatusReport { status, problems });
     }
     let mut lines = format_summary(&status, settings);
@@ -85,13 +86,22 @@ async fn show_mount_status(path: &Path, json: bool, timeout: Duration) -> anyhow
     match &result {
         Ok(status) if json => print_json(status)?,
         Err(error) if json => print_json(
-            &serde_json::json!({ "healthy": false, "refusals": [], "error": format!("{error:#}") }),
+            &serde_json::json!({ "healthy": false, "outage": null, "refusals": [], "error": format!("{error:#}") }),
         )?,
-        Ok(status) if status.healthy => print_line("The mount accepts every user's changes.")?,
-        Ok(status) => status.refusals.iter().map(describe_refusal).try_for_each(print_line)?,
+        Ok(status) if status.healthy => {
+            print_line("The mount is connected, and accepts every user's changes.")?
+        }
+        Ok(status) => {
+            let outage = status
+                .outage
+                .map(|outage| format!("The mount cannot serve ({outage}). {}", outage.describe_remedy()));
+            outage.into_iter().chain(status.refusals.iter().map(describe_refusal)).try_for_each(print_line)?
+        }
         Err(_) => {}
     }
-    anyhow::ensure!(result?.healthy, "the mount refuses changes (path={path:?})");
+    let status = result?;
+    anyhow::ensure!(status.outage.is_none(), "the mount cannot serve (path={path:?})");
+    anyhow::ensure!(status.healthy, "the mount refuses changes (path={path:?})");
     Ok(())
 }
 
