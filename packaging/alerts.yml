@@ -1,6 +1,7 @@
 # Example Prometheus rules for one cluster, whose nodes are scraped as the job "logmerge".
 groups:
   - name: logmerge
+    interval: 15s
     rules:
       - alert: LogmergeNoLeader
         expr: absent(logmerge_server_is_leader == 1)
@@ -67,3 +68,24 @@ groups:
         for: 0m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refuses the changes of uid {{ $labels.uid }} ({{ $labels.reason }}). Stop that user's jobs there, and run logmerge resume."}
+      # The lease delays these two by 10 s. Without a leader, LogmergeNoLeader replaces the alerts of all mounts.
+      - alert: LogmergeClientSilent
+        expr: max(logmerge_cluster_silent_clients) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "Some clients do not renew their leases. Run logmerge status, which names them."}
+      - alert: LogmergeMountCannotServe
+        expr: logmerge_mount_outage == 1 unless on () max(logmerge_server_is_leader) == 0
+        for: 0m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot serve ({{ $labels.reason }}). Run logmerge status MOUNT_POINT there."}
+      - alert: LogmergeMountErrors
+        expr: increase(logmerge_mount_errors_total{errno="EIO"}[10m]) > 0
+        for: 0m
+        labels: {severity: warning}
+        annotations: {summary: "Calls on {{ $labels.instance }} have failed with EIO. Read the mount's log."}
+      - alert: LogmergeMountSlow
+        expr: histogram_quantile(0.99, rate(logmerge_mount_operation_seconds_bucket[5m])) > 1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "1% of the requests on {{ $labels.instance }} take over 1 s. Run logmerge top --sort latency."}

@@ -51,7 +51,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     probe_command = ["timeout", "--signal=KILL", "1", "ls", local / "jobs"]
     require(wait_until(lambda: run_command(*probe_command, check=False) != 0, 60), "the lease did not expire")
     exit_status, output = run_logmerge(MONITOR_UID, "status", local, "--json")
-    expected = {"healthy": False, "refusals": refusals}
+    expected = {"healthy": False, "outage": "disconnected", "refusals": refusals}
     checks["the mount lists them without a cluster"] = (exit_status, json.loads(output)) == (1, expected)
     for node in servers:
         cluster.signal_node(node, signal.SIGCONT)

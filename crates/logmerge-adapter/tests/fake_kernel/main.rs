@@ -1,6 +1,7 @@
 //! Drives the adapter as a kernel would, without a mount. The cluster and its clock are simulated.
 
 mod kernel;
+mod load;
 
 use std::ffi::OsStr;
 use std::pin::{Pin, pin};

@@ -10,6 +10,7 @@ mod invalid_input;
 mod isolation;
 mod lifecycle;
 mod load;
+mod monitoring;
 mod posix;
 mod repair;
 mod server_restarts;

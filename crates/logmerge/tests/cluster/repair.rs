@@ -86,31 +86,6 @@ fn top_names_a_directory_with_two_writers() {
 }
 
 #[test]
-fn every_role_exports_metrics_and_the_alert_rules_use_only_those() {
-    let cluster = Cluster::create_directory();
-    let output = cluster
-        .create_command("cluster up .")
-        .env("LOGMERGE_METRICS_ADDRESS", "127.0.0.1:0")
-        .output()
-        .unwrap();
-    assert!(output.status.success(), "{output:?}");
-    assert!(cluster.get_metrics_page("server-0", "/").starts_with("HTTP/1.1 404"));
-    wait_until(|| cluster.run_script("cat worker-0/log").contains("worker started"));
-    let pages =
-        ["server-0", "store-0", "mount-0", "worker-0"].map(|node| cluster.get_metrics_page(node, "/metrics"));
-    assert!(pages.iter().all(|page| page.contains("\nlogmerge_") && page.ends_with("# EOF\n")), "{pages:?}");
-
-    let words =
-        include_str!("../../../../packaging/alerts.yml").split(|c: char| !c.is_alphanumeric() && c != '_');
-    let names: Vec<_> = words.filter(|word| word.starts_with("logmerge_")).collect();
-    assert!(!names.is_empty());
-    // This metric exists only during a refusal. The library's tests of refusals check it.
-    for name in names.into_iter().filter(|name| *name != "logmerge_refused_uids") {
-        assert!(pages.concat().contains(&format!("\n{name} ")), "no role exports the metric (name={name})");
-    }
-}
-
-#[test]
 fn status_summarizes_healthy_stores_and_ok_to_stop_counts_only_running_ones() {
     let cluster = Cluster::start("--mounts 0 --workers 0 --stores 10 --store-capacity 256MiB");
     let status = cluster.run_command("status");
