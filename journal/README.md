@@ -105,6 +105,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [replayable-state](replayable-state.md) | Limits arrive in commands; an old log is replayed once, by its last build's rules | No upgrade changes an outcome; a digest detects a difference | Yes |
 | [local-cluster](local-cluster.md) | A loopback address per cluster, and locked pid files | `cluster up` restarts exactly what died | Yes |
 | [systemd](systemd.md) | Each mount runs in its own scope | A shutdown waits for the last commit | Yes |
+| [load-reporting](load-reporting.md) | Mounts count their requests and report at a rate that the leader sets; the leader remembers silent clients | `top` shows load by mount and uid; a cut-off mount shows in `status` | Yes |
 
 ## Checks and reviews
 

@@ -60,8 +60,8 @@ pub(crate) struct Session {
     stream: Option<Stream>,
     /// As last reported to the leader.
     store_stall: Option<StoreStall>,
-    /// How long the oldest commit has made no progress.
-    pub commit_stall_duration: Duration,
+    /// How long the oldest commit has been running.
+    pub commit_duration: Duration,
     /// The stores that answered the last probe are too few for a commit.
     pub lacks_writable_stores: bool,
 }

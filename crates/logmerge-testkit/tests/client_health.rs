@@ -98,18 +98,19 @@ async fn idle_client_has_an_outage_only_without_a_majority_of_the_stores() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn commit_that_no_store_can_write_is_an_outage() {
+async fn commit_that_waits_for_hung_disks_is_an_outage() {
     let cluster = TestCluster::start(Settings::default()).await;
     let client = connect_client(&cluster, "client").await;
-    let disks = [0, 1, 2].map(|index| cluster.get_disk(NodeId::Store(index)));
-    disks.iter().for_each(|disk| disk.set_capacity(Some(disk.get_allocated_bytes())));
-    let random = &client.environment().random;
-    client.write("file", Vec::from_iter((0..1 << 20).map(|_| random.generate_u64() as u8))).await.unwrap();
-    sleep(LEASE * 3).await;
+    let set_latency = |latency| {
+        (0..3).for_each(|index| cluster.get_disk(NodeId::Store(index)).set_latency(latency..=latency))
+    };
+    set_latency(LEASE * 4);
+    client.write("file", "contents").await.unwrap();
+    sleep(LEASE * 2).await;
     assert_eq!(client.find_outage(), Some(Outage::CommitsStalled));
-    disks.iter().for_each(|disk| disk.set_capacity(None));
+    set_latency(Duration::ZERO);
     client.commit().await.unwrap();
-    sleep(LEASE / 5).await;
+    sleep(LEASE * 2).await;
     assert_eq!(client.find_outage(), None);
 }
 
@@ -123,5 +124,6 @@ async fn period_of_load_reports_grows_with_the_number_of_clients() {
         cluster.propose_command(logmerge_state::Command::RegisterClient { name: "idle".into(), lease: LEASE })
     };
     futures::future::join_all((1..4000).map(register)).await;
+    cluster.wait_for_status(|status| status.clients == 4000).await;
     assert_eq!(client.report_load(report).await, Some(LEASE));
 }

@@ -50,6 +50,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     # The read blocks once the lease has expired.
     probe_command = ["timeout", "--signal=KILL", "1", "ls", local / "jobs"]
     require(wait_until(lambda: run_command(*probe_command, check=False) != 0, 60), "the lease did not expire")
+    wait_until(lambda: "disconnected" in run_logmerge(MONITOR_UID, "status", local)[1], 60)
     exit_status, output = run_logmerge(MONITOR_UID, "status", local, "--json")
     expected = {"healthy": False, "outage": "disconnected", "refusals": refusals}
     checks["the mount lists them without a cluster"] = (exit_status, json.loads(output)) == (1, expected)

@@ -20,7 +20,7 @@ impl Client {
         {
             Some(Outage::StoresUnreachable)
         } else {
-            (state.session.commit_stall_duration >= lease).then_some(Outage::CommitsStalled)
+            (state.session.commit_duration >= lease).then_some(Outage::CommitsStalled)
         }
     }
 

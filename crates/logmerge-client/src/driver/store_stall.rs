@@ -12,13 +12,18 @@ pub(super) async fn report_store_stalls(shared: &Shared) -> Infallible {
     let period = shared.settings().compute_lock_timeouts().renewal_period;
     // Periods are counted, so that a pause of this process does not add to the duration.
     let (mut stalled_period_count, mut progress_count) = (0, shared.blocks.get_write_progress_count());
+    let mut oldest_commit = None;
     loop {
         sleep(period).await;
         let previous_count = std::mem::replace(&mut progress_count, shared.blocks.get_write_progress_count());
         let mut state = shared.state.lock();
+        // A store whose disk hangs counts as busy, and so as progress.
+        let current_commit = state.items.frozen().front().map(|frozen| frozen.contents.handle.clone());
+        let is_same_commit = std::mem::replace(&mut oldest_commit, current_commit) == oldest_commit;
+        let duration = &mut state.session.commit_duration;
+        *duration =
+            if is_same_commit && oldest_commit.is_some() { *duration + period } else { Duration::ZERO };
         let is_commit_stalled = !state.items.frozen().is_empty() && progress_count == previous_count;
-        let stall_duration = &mut state.session.commit_stall_duration;
-        *stall_duration = if is_commit_stalled { *stall_duration + period } else { Duration::ZERO };
         let is_stalled = is_commit_stalled || state.has_recent_load_failure();
         // A load from silent stores is slow before it fails.
         let has_slow_load = state.revocation_delays.has_slow_load_within(period, state.get_monotonic_time());

@@ -14,7 +14,7 @@ pub enum Outage {
     Replaying,
     /// It reaches too few stores to commit, or a call has waited for unreachable stores for a lease.
     StoresUnreachable,
-    /// A commit has made no progress for a lease.
+    /// A commit has been running for a lease.
     CommitsStalled,
     /// A request has had no answer for six leases.
     RequestsStalled,
@@ -42,7 +42,7 @@ impl Outage {
                 "It reaches too few stores. Check the stores, the network and the firewalls."
             }
             Self::CommitsStalled => {
-                "Its commits make no progress. Run `logmerge status` on the administrator's machine."
+                "A commit has taken over a lease. Run `logmerge status` on the administrator's machine."
             }
             Self::RequestsStalled => {
                 "A call has had no answer for six leases. Run `logmerge status` on the administrator's machine, and read the \
