@@ -377,9 +377,9 @@ impl Filesystem for RequestHandler {
         };
         if write_flags.contains(WriteFlags::FUSE_WRITE_CACHE) {
             return self.respond(Uninterruptible, request, reply, send_written, |context| async move {
-                let guard = context.files.write_pages_back(&context.caller, write).await?;
+                context.files.write_pages_back(&context.caller, write).await?;
                 context.load.recorder.record_write(context.caller.caller(), length as usize);
-                Ok((length, guard))
+                Ok((length, ()))
             });
         }
         let inode = self.to_inode(inode);
