@@ -38,7 +38,8 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [cold-reads](cold-reads.md) | Locks on whole groups, and a cache of encoded nodes | `scan` overtook MooseFS | Yes |
 | [truncation-and-orphans](truncation-and-orphans.md) | Set the size at once, and delete chunks in batches | Huge truncations are atomic and bounded | Yes |
 | [hybrid-clock](hybrid-clock.md) | Limit a client's clock by the leader's | One wrong clock no longer freezes file times | Yes |
-| [intent-log-model](intent-log-model.md) | Model-check the seal of an intent log before building it | Safe, with three rules that the design lacked | The model only |
+| [intent-log-model](intent-log-model.md) | Model-check the seal of an intent log before building it | Safe, with three rules that the design lacked | Yes |
+| [intent-log-seal](intent-log-seal.md) | Seal, publish and fence in one replicated command | A fence needs one running store of the log, or any two | Yes |
 
 ## Mounts
 

@@ -38,6 +38,8 @@ refuses an older epoch, and any segment that the ledger has closed. Opening a se
 - With any subset of records and seals lost, and the stores told apart, one run passed 7.6 million states and the full one did not end in 150 s. Sorting the stores, and letting a bad disk lose
   everything, made the full run take about a minute of one core. Losing less is no worse: it equals appends that never arrived, or a seal that still holds.
 
+The model has since been changed to follow [the seal as it is built](intent-log-seal.md).
+
 ## Not modelled
 
 Segments in different placement groups, group moves, cuts for snapshots, a shard's successor, a reader that has evicted transferred items, and credit. Liveness is argued, not checked.

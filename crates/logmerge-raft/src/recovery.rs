@@ -328,6 +328,11 @@ impl<S: StateMachine> Leadership<S> {
         Some(is_missing.await).filter(|_| !self.has_ended()).ok_or(NotLeader)
     }
 
+    /// Whether a rollback has given up the entry at `position`.
+    pub async fn is_rolled_back(&self, position: RaftPosition) -> bool {
+        self.state().0.read_async(move |applied| applied.generations.gaps.is_rolled_back(position)).await
+    }
+
     /// Succeeds if the log accounts for `record`. Otherwise every server waits for a formation again.
     pub async fn check_witness_record(&self, record: Option<WitnessRecord>) -> Result<(), NotLeader> {
         let shared = self.get_shared()?;

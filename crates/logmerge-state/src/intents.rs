@@ -1,6 +1,6 @@
 //! The open segments of the clients' intent logs, and how far each log is published. See `docs/internals/intent-log.md`.
 //!
-//! 1. A client with an open segment is fenced only by [`IntentCommand::PublishAndFence`], or by a rollback.
+//! 1. A client with an open segment is fenced only by [`IntentCommand::PublishAndFence`], also after a rollback.
 //! 2. The segments of a fenced client stay open in the ledger until a later `FreeSegments`, which the leader proposes when the
 //!    witnesses have the fence.
 

@@ -20,6 +20,13 @@ impl ClusterState {
         (self.id_floor > 0).then_some(self.id_floor / 1_000_000)
     }
 
+    /// Yields the clients from before a rollback whose intent logs have yet to be sealed. No session may open until they are fenced.
+    pub fn iterate_rolled_back_clients(&self) -> impl Iterator<Item = ClientId> {
+        self.get_clients()
+            .map(|(client_id, _)| client_id)
+            .take_while(|client_id| client_id.0 <= self.id_floor)
+    }
+
     pub(super) fn invalidate_lost_states(&mut self, requested_floor: u64) {
         let id_floor = if requested_floor > self.id_floor.max(FALLBACK_FLOOR_INCREMENT) {
             requested_floor
@@ -33,8 +40,9 @@ impl ClusterState {
         self.lock_history = Default::default();
         let client_ids: Vec<ClientId> = self.get_clients().map(|(client_id, _)| client_id).collect();
         for client_id in client_ids {
-            // Its unpublished intent records may depend on the lost states.
-            self.fence_client(client_id);
+            if self.get_intent_log(client_id).segments.is_empty() {
+                self.fence_client(client_id);
+            }
         }
         round::apply_command(self, MergeCommand::CloseAllAttempts);
         self.clients.skip_ids(previous_floor, id_floor);

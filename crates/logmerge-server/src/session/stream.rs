@@ -107,6 +107,7 @@ impl<'a> Stream<'a> {
         else {
             return Err(StreamError::Protocol("the first message is not Open".into()));
         };
+        context.wait_for_rolled_back_clients().await;
         context.reference_clock.wait_for_reports(context.cluster_state.read(|state| state.max_time())).await;
         if let Some(record) = last_position
             && context.lacks_client_position(record).await?

@@ -367,7 +367,7 @@ async fn seal_needs_no_credit_on_a_full_file_system_or_at_the_backlog_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn record_that_depends_on_a_lost_entry_needs_a_rollback_which_discards_the_log() {
+async fn record_that_depends_on_a_lost_entry_needs_a_rollback_which_keeps_the_earlier_ones() {
     let (cluster, mut writer, segment) = start_with_records(ClusterOptions::default()).await;
     writer.position.position.term += 1;
     writer.append_number(&segment, 3).await.unwrap();
@@ -380,6 +380,11 @@ async fn record_that_depends_on_a_lost_entry_needs_a_rollback_which_discards_the
     };
     let refusal = recovery.run(None, || {}).await.unwrap_err().to_string();
     recovery.run(refusal.rsplit(' ').next(), || {}).await.unwrap();
-    writer.assert_published(&cluster, 0).await;
+    // A registration waits for the seal, which is slow.
+    STORES.iter().for_each(|store| cluster.get_disk(*store).set_latency(LEASE / 20..=LEASE / 20));
+    assert!(cluster.get_leader_state().await.is_registered(writer.client_id));
+    let client_id = Writer::connect(&cluster).await.client_id;
+    assert!(cluster.get_leader_state().await.get_clients().map(|(id, _)| id).eq([client_id]));
+    writer.assert_published(&cluster, 2).await;
     wait_for_freed_segments(&cluster).await;
 }

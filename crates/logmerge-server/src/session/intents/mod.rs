@@ -164,7 +164,9 @@ impl SessionService {
                 context.free_published_segments().await?;
             }
         };
-        futures::future::try_join(revoke_segments, free_segments).await.map(|((), ())| ())
+        futures::future::try_join3(revoke_segments, free_segments, context.fence_rolled_back_clients())
+            .await
+            .map(|((), (), ())| ())
     }
 
     /// Calls `try_read` until it succeeds. From its first failure on, every segment is revoked and none is opened.

@@ -121,7 +121,10 @@ impl Context {
         self.intents
             .blocks
             .install_map(self.leadership.read_async(|state| state.cluster_map().clone()).await, None);
-        let records = self.seal_segments(client_id, &sealed_log).await?;
+        let mut records = self.seal_segments(client_id, &sealed_log).await?;
+        if self.has_rolled_back_clients().await {
+            records = self.drop_rolled_back_records(records).await;
+        }
         let mut record = None;
         // Records without items have no effect, and a tree cannot be empty.
         if let Some(combined) =
@@ -181,6 +184,41 @@ impl Context {
             }
         });
         Ok(records.collect())
+    }
+
+    async fn has_rolled_back_clients(&self) -> bool {
+        self.leadership.read_async(|state| state.iterate_rolled_back_clients().next().is_some()).await
+    }
+
+    /// Their leases have ended during the rollback.
+    pub(super) async fn fence_rolled_back_clients(self: &Arc<Self>) -> Result<(), NotLeader> {
+        let client_ids =
+            self.leadership.read_async(|state| Vec::from_iter(state.iterate_rolled_back_clients())).await;
+        try_join_all(client_ids.into_iter().map(|client_id| self.fence_stopped_client(client_id)))
+            .await
+            .map(drop)
+    }
+
+    /// Precedes each session, since those clients may report the locks of lost states instead of those of their records.
+    pub(in crate::session) async fn wait_for_rolled_back_clients(&self) {
+        while self.has_rolled_back_clients().await {
+            self.wait_for_intent_tick().await;
+        }
+    }
+
+    /// Keeps the records that precede the lost commits. A remaining commit may depend on them.
+    async fn drop_rolled_back_records(&self, records: Vec<IntentRecord>) -> Vec<IntentRecord> {
+        let mut kept_records = Vec::new();
+        for record in records {
+            if !self
+                .leadership
+                .is_rolled_back(record.position.map(|record| record.position).unwrap_or_default())
+                .await
+            {
+                kept_records.push(record);
+            }
+        }
+        kept_records
     }
 
     async fn write_tree(
