@@ -87,7 +87,8 @@ impl Inode {
         if self.has_flag(InodeValue::PROJECT_REMOVAL) { ProjectId::NONE } else { self.value.get_project_id() }
     }
 
-    /// When this directory was last marked, or 0. A directory has no other use for its size.
+    /// When this directory was last marked, or 0. A directory has no other use for its size. A replay treats a smaller
+    /// size as a removal of data, and so clears no mark after a listing that differs.
     pub fn get_mark(&self) -> u64 {
         self.value.size_bytes
     }

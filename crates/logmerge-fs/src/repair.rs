@@ -31,12 +31,14 @@ impl FileSystem {
         let key = Entry::build_key(parent, inode.0.to_string().as_ref())?;
         let link = |operation: &mut Operation<'_>| {
             operation.declare_read(&Key::for_inode(inode), LockMode::Exclusive);
-            self.prepare_new_entry(operation, parent, &key)?;
+            let directory = self.prepare_new_entry(operation, parent, &key)?;
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;
             ensure(u64::from(inode.value.link_count) == expected_link_count, libc::ESTALE)?;
             inode.value.link_count = 1;
             if inode.is_directory() {
                 inode.value.parent_or_device = parent.0;
+            } else {
+                inode.value.set_project_id(directory.get_child_project_id());
             }
             inode.update_ctime(operation);
             inode.store(operation)?;

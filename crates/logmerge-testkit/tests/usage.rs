@@ -321,6 +321,29 @@ async fn assignment_adopts_a_linked_file_and_is_undone_if_a_project_is_moved_int
     fixture.assert_usage(inner, 0, 1).await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn replay_of_a_fenced_walk_keeps_the_marks_above_a_file_that_it_has_missed() {
+    let fixture = Fixture::start(Settings { commit_interval: LEASE * 60, ..Settings::default() }).await;
+    let Fixture { cluster, admin, client } = &fixture;
+    let other = connect_client(cluster).await;
+    let subdirectory = client.create_dir_all("tree/empty").await.unwrap();
+    let tree = client.resolve_path("tree").await.unwrap();
+    client.commit().await.unwrap();
+    // The walk needs only cached locks, and waits at its commit.
+    cluster.network().isolate_host("client-0");
+    let (result, ()) = tokio::join!(client.create_project(admin, tree), async {
+        sleep(LEASE / 10).await;
+        other.create(subdirectory, "file", 0o644).await.unwrap();
+        other.commit().await.unwrap();
+        cluster.network().heal_partitions();
+    });
+    assert_eq!(result.unwrap_err().errno(), libc::EIO);
+    client.resume();
+    assert_eq!(fixture.list_project_ids(tree).await.values().flatten().count(), 2);
+    let project_id = other.create_project(admin, tree).await.unwrap();
+    fixture.assert_usage(QuotaId::Project(project_id), 0, 3).await;
+}
+
 fn set_latency(cluster: &TestCluster) {
     cluster.network().set_latency(Duration::from_millis(1)..=Duration::from_millis(3));
 }

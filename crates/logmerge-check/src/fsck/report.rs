@@ -84,6 +84,8 @@ impl std::ops::AddAssign for FsckTotals {
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FsckReport {
     pub totals: FsckTotals,
+    /// False before cluster version 5, during a recount, and after an `UnreadableNode`.
+    pub is_usage_checked: bool,
     /// A lower bound for `LinkMismatch` and `OrphanMismatch`.
     pub problem_counts: BTreeMap<ProblemKind, u64>,
     /// At most 100 of each kind.
@@ -154,6 +156,10 @@ impl ProblemLog {
 
     pub fn add_nameless_inode(&self, inode: InodeNumber, link_count: u64) {
         self.0.lock().nameless_inodes.insert(inode, link_count);
+    }
+
+    pub fn record_usage_check(&self) {
+        self.0.lock().is_usage_checked = true;
     }
 
     pub fn record_undecoded_chunk(&self) {

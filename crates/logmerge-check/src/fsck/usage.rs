@@ -26,6 +26,7 @@ impl UsageCounter {
     }
 
     pub fn report_mismatches(&self, table: &SnapshotUsage, problems: &ProblemLog) {
+        problems.record_usage_check();
         for id in BTreeSet::from_iter(self.0.keys().chain(table.entries.keys())) {
             let [expected, actual] =
                 [self.0.get(id), table.entries.get(id)].map(|usage| usage.copied().unwrap_or_default());

@@ -260,5 +260,9 @@ fn check_stored_cluster(format_version: u8) {
     let mut value = vec![0; expected_value.len()];
     rustix::fs::getxattr(cluster.get_path("mnt/1/extents"), XATTR_NAME, &mut value[..]).unwrap();
     assert_eq!(value, expected_value);
-    cluster.run_command("fsck --read-data");
+    // The finalization starts a recount.
+    wait_until(|| {
+        let report: Value = serde_json::from_str(&cluster.run_command("fsck --read-data --json")).unwrap();
+        report["is_usage_checked"] == true
+    });
 }
