@@ -68,6 +68,9 @@ The tests run four clients that create, link and move in the tree, while the fir
 
 A walk of 202,000 inodes took 3.6 s of CPU time, with the whole simulated cluster on that thread.
 
+On a real local cluster (one run, optimized development build, a loaded 32-core host), two mounts created, linked and moved in a tree of 101,000 inodes, at about 20 operations a second each.
+`quota set` took 5.6 s and `quota remove` 4.6 s. No call failed, and the project's bytes and inodes equaled those from `find`. A `quota set` that was killed delayed the mounts for 11 s, as any dead client with locks does.
+
 ## Nested projects
 
 Users would expect a limit on a parent to include its children. With one id in the inode, that needs a tree of projects in the state, sums along it, and credit for every ancestor of each change.
