@@ -1,7 +1,7 @@
 //! The requests of `logmerge upgrade`.
 
 use anyhow::bail;
-use logmerge_format::Version;
+use logmerge_format::{ClientId, Version};
 use logmerge_rpc::messages::{NodeKind, NodeVersion, ServerRequest, ServerResponse, UpgradeStatus};
 use tokio::time::{Instant, sleep};
 
@@ -30,6 +30,19 @@ impl AdminClient {
             }
             sleep(POLL_INTERVAL).await;
         }
+    }
+
+    /// Evicts the fenced clients that do not support [`Self::max_version`], and returns them. Fails, and evicts none, if any
+    /// other node blocks the finalization.
+    pub async fn evict_fenced_clients(&self) -> anyhow::Result<Vec<NodeVersion>> {
+        let (version, mut status) = (self.max_version(), self.get_upgrade_status().await?);
+        let is_evictable = |node: &mut NodeVersion| node.is_fenced && node.version < Some(version);
+        let clients = Vec::from_iter(status.nodes.extract_if(.., is_evictable));
+        status.check_support(version).map_err(anyhow::Error::msg)?;
+        for client in &clients {
+            self.evict_client(ClientId(client.id)).await?;
+        }
+        Ok(clients)
     }
 
     /// Raises the cluster to [`Self::max_version`], and returns its previous version. Fails unless every node supports that.

@@ -27,6 +27,9 @@ pub enum ClientError {
     /// Also after a panic of one of the client's tasks. Connect a new client.
     #[error("the client is closed")]
     Closed,
+    /// An upgrade was finalized after this client had been evicted. Its uncommitted changes are lost.
+    #[error("{0}")]
+    UnsupportedVersion(String),
     /// Every server refused the credentials, the cluster id or the protocol version.
     #[error("connect failed: {0}")]
     Refused(RpcError),

@@ -77,12 +77,18 @@ impl Shared {
                     return Ok(value);
                 }
                 if state.process.lifecycle() >= Lifecycle::Closed {
-                    return Err(ClientError::Closed);
+                    return Err(self.create_closed_error());
                 }
                 self.signals.state_changed.notified()
             };
             changed.await;
         }
+    }
+
+    /// Returns the error of a call after [`Lifecycle::Closed`].
+    pub fn create_closed_error(&self) -> ClientError {
+        let support = self.transport.environment().cluster_version.check_supported();
+        support.map_or_else(ClientError::UnsupportedVersion, |()| ClientError::Closed)
     }
 
     /// Exponential backoff with jitter, from about a thousandth of `Settings::get_retry_base` to about a sixteenth.

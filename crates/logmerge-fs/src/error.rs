@@ -128,7 +128,7 @@ impl From<ClientError> for Error {
             ClientError::IncompleteDowngrade => ErrorKind::Posix(libc::EIO),
             ClientError::TooManyLocks => ErrorKind::Posix(libc::ENOLCK),
             ClientError::Fenced => ErrorKind::Fenced,
-            ClientError::Closed => ErrorKind::Closed,
+            ClientError::Closed | ClientError::UnsupportedVersion(_) => ErrorKind::Closed,
             ClientError::Refused(_) => ErrorKind::Refused,
             ClientError::Read(_) | ClientError::InvalidItem { .. } => ErrorKind::Corruption,
             ClientError::Blocked(_) => ErrorKind::Blocked,

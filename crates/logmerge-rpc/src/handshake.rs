@@ -2,17 +2,17 @@
 //!
 //! 1. Mutual TLS. The connecting side requires the role that provides the service.
 //! 2. The connecting side sends its protocol version in a frame of its own, then a [`Hello`].
-//! 3. The accepting side answers `Ok(())`, or `Err` with the reason for its refusal.
+//! 3. The accepting side sends an [`Answer`].
 //!
-//! The version frame and the answer have the same encoding in every protocol version. Two nodes refuse each other if one
-//! knows that the cluster has a version that the other does not support.
+//! The version frame and the first two answers have the same encoding in every protocol version. Two nodes refuse each other
+//! if one knows that the cluster has a version that the other does not support.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{StoreId, Version};
-use logmerge_runtime::{ByteStream, ClusterId, Environment};
+use logmerge_runtime::{ByteStream, ClusterId, ClusterVersion, Environment};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
@@ -25,7 +25,7 @@ use crate::rotation::KeyringEntry;
 use crate::{Credentials, Role, RpcError};
 
 /// The same in every build that supports cluster version 4 or later. A change to a message is gated by a [`Version`].
-pub const PROTOCOL_VERSION: u32 = 14;
+pub const PROTOCOL_VERSION: u32 = 15;
 /// The `lease` settings of two connected nodes differ by at most this factor. So a worker's or fsck's renewals, five in each
 /// of its leases, arrive within the leader's lease, and a leader knows how soon its followers may vote.
 pub const MAX_LEASE_RATIO: u32 = 4;
@@ -106,6 +106,17 @@ impl Hello {
     }
 }
 
+#[derive(Serialize, Deserialize)]
+enum Answer {
+    Accepted,
+    Refused(String),
+    /// The connecting node does not support `cluster_version`, so no retry can succeed.
+    UnsupportedVersion {
+        reason: String,
+        cluster_version: Version,
+    },
+}
+
 pub(crate) type TlsStream = tokio_rustls::TlsStream<Box<dyn ByteStream>>;
 
 /// A connection whose peer holds credentials of this cluster.
@@ -145,12 +156,24 @@ impl SecureStream {
         Ok((Self::from_tls_result(start.into_stream(credentials.server_config.clone()).await)?, credentials))
     }
 
-    pub(crate) async fn send_hello(&mut self, protocol_version: u32, hello: Hello) -> Result<(), RpcError> {
+    pub(crate) async fn send_hello(
+        &mut self,
+        protocol_version: u32,
+        hello: Hello,
+        own_version: &ClusterVersion,
+    ) -> Result<(), RpcError> {
         let mut frames = Vec::new();
         encode_frame(&protocol_version, &mut frames)?;
         encode_frame(&hello, &mut frames)?;
         self.write_frames(&frames).await?;
-        self.read_message::<Result<(), String>>().await?.map_err(RpcError::Refused)
+        match self.read_message().await? {
+            Answer::Accepted => Ok(()),
+            Answer::Refused(reason) => Err(RpcError::Refused(reason)),
+            Answer::UnsupportedVersion { reason, cluster_version } => {
+                own_version.record_unsupported_version(cluster_version);
+                Err(RpcError::Refused(reason))
+            }
+        }
     }
 
     /// Returns the role of the peer and its `Hello`.
@@ -161,20 +184,21 @@ impl SecureStream {
         local_store_id: Option<StoreId>,
         environment: &Environment,
     ) -> Result<(Role, Hello), RpcError> {
-        let result = self.check_hello(cluster_id, local_role, local_store_id, environment).await;
-        let write_result = self.write_message(&result.as_ref().map(drop).map_err(RpcError::to_string)).await;
+        let own_hello = Hello::new(cluster_id, Service::Server, environment);
+        let (hello, cluster_version) = (self.read_hello(cluster_id).await, own_hello.known_version);
+        let is_peer_outdated = hello.as_ref().is_ok_and(|hello| hello.max_version < cluster_version);
+        let result = hello.and_then(|hello| self.check_hello(hello, own_hello, local_role, local_store_id));
+        let answer = match result.as_ref().map_err(RpcError::to_string) {
+            Ok(_) => Answer::Accepted,
+            Err(reason) if is_peer_outdated => Answer::UnsupportedVersion { reason, cluster_version },
+            Err(reason) => Answer::Refused(reason),
+        };
+        let write_result = self.write_message(&answer).await;
         result.and_then(|peer| write_result.map(|()| peer))
     }
 
-    async fn check_hello(
-        &mut self,
-        cluster_id: ClusterId,
-        local_role: Role,
-        local_store_id: Option<StoreId>,
-        environment: &Environment,
-    ) -> Result<(Role, Hello), RpcError> {
-        let Hello { lease, known_version, max_version, .. } =
-            Hello::new(cluster_id, Service::Server, environment);
+    /// Fails unless the peer has this protocol version and `cluster_id`.
+    async fn read_hello(&mut self, cluster_id: ClusterId) -> Result<Hello, RpcError> {
         let refuse = |reason| Err(RpcError::Refused(reason));
         let peer_version: u32 = self.read_message().await?;
         if peer_version != PROTOCOL_VERSION {
@@ -182,11 +206,22 @@ impl SecureStream {
                 "protocol version mismatch (expected={PROTOCOL_VERSION}, actual={peer_version})"
             ));
         }
-        let hello @ Hello { cluster_id: peer_cluster_id, service, lease: peer_lease, .. } =
-            self.read_message().await?;
+        let hello @ Hello { cluster_id: peer_cluster_id, .. } = self.read_message().await?;
         if peer_cluster_id != cluster_id {
             return refuse(format!("cluster id mismatch (expected={cluster_id}, actual={peer_cluster_id})"));
         }
+        Ok(hello)
+    }
+
+    fn check_hello(
+        &self,
+        hello: Hello,
+        Hello { lease, known_version, max_version, .. }: Hello,
+        local_role: Role,
+        local_store_id: Option<StoreId>,
+    ) -> Result<(Role, Hello), RpcError> {
+        let refuse = |reason| Err(RpcError::Refused(reason));
+        let Hello { service, lease: peer_lease, .. } = hello;
         let cluster_version = known_version.max(hello.known_version);
         if cluster_version > max_version.min(hello.max_version) {
             return refuse(format!(

@@ -209,7 +209,7 @@ impl Transport {
         Box::pin(async move {
             let mut stream = self.open_secure_stream(address, route, service).await?;
             let hello = Hello::new(self.config().cluster_id, service, self.environment());
-            stream.send_hello(PROTOCOL_VERSION, hello).await?;
+            stream.send_hello(PROTOCOL_VERSION, hello, &self.environment().cluster_version).await?;
             Ok(stream)
         })
     }

@@ -1,5 +1,6 @@
 //! What one process knows of its cluster's version.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU8, Ordering};
 
 use logmerge_format::Version;
@@ -11,12 +12,19 @@ use tokio::sync::Notify;
 pub struct ClusterVersion {
     known_version: AtomicU8,
     max_version: Version,
+    /// The cluster's version, once a peer has refused this process for not supporting it.
+    unsupported_version: OnceLock<Version>,
     raised: Notify,
 }
 
 impl ClusterVersion {
     pub fn new(max_version: Version) -> Self {
-        Self { known_version: Version::FIRST_GATED.0.into(), max_version, raised: Notify::new() }
+        Self {
+            known_version: Version::FIRST_GATED.0.into(),
+            max_version,
+            unsupported_version: OnceLock::new(),
+            raised: Notify::new(),
+        }
     }
 
     pub fn get_known_version(&self) -> Version {
@@ -36,6 +44,35 @@ impl ClusterVersion {
             self.raised.notify_waiters();
         }
         Ok(())
+    }
+
+    /// Records that a peer has refused this process, since the cluster has `version`.
+    pub fn record_unsupported_version(&self, version: Version) {
+        if version > self.max_version && self.unsupported_version.set(version).is_ok() {
+            self.raised.notify_waiters();
+        }
+    }
+
+    /// Fails once the cluster is known to have a version that this process does not support. That is permanent.
+    pub fn check_supported(&self) -> Result<(), String> {
+        self.unsupported_version.get().map_or(Ok(()), |version| {
+            Err(format!(
+                "the cluster was upgraded to a version that this release does not support; install a newer release \
+                 and restart this process (cluster_version={version}, max_version={})",
+                self.max_version
+            ))
+        })
+    }
+
+    /// Returns the error of [`Self::check_supported`]. Cancel-safe.
+    pub async fn wait_until_unsupported(&self) -> String {
+        loop {
+            let raised = self.raised.notified();
+            match self.check_supported() {
+                Err(reason) => return reason,
+                Ok(()) => raised.await,
+            }
+        }
     }
 
     /// Returns the known version once it exceeds `version`. Cancel-safe.

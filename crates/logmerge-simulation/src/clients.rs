@@ -7,7 +7,7 @@ use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use futures::future::{BoxFuture, join_all};
+use futures::future::{BoxFuture, FutureExt, join_all};
 use logmerge_check::fsck::{FsckOptions, ProblemKind, check_cluster};
 use logmerge_check::history::{ProcessId, Record, ThreadId};
 use logmerge_check::workload::{LibraryBackend, Recorder, WorkloadOptions, WorkloadThread};
@@ -48,6 +48,7 @@ impl Workload {
             process_id,
             client_name: name.clone(),
             waits_for_admission,
+            has_unrecorded_changes: self.increment_count.is_some() || self.sizes.is_some(),
         });
         let options = Options { name, wait_for_admission: waits_for_admission, ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")
@@ -217,15 +218,21 @@ impl<'a> Clients<'a> {
             (Self::format_host(index), self.last_process_id.get(), self.workload.clone());
         let (transport, name) =
             (self.simulation.cluster.create_transport(&host, Role::Client), format!("{host}/{process_id}"));
-        if index == 0 {
+        let environment = transport.environment().clone();
+        let task = if index == 0 {
             let random = Random::seed_from_u64(workload.options.seed ^ process_id);
-            self.start_process(
-                host,
-                run_models(transport, name, workload.history, random, workload.is_stopped),
-            );
+            run_models(transport, name, workload.history, random, workload.is_stopped).boxed()
         } else {
-            self.start_process(host, workload.run_client(transport, name, process_id, self.thread_count));
-        }
+            workload.run_client(transport, name, process_id, self.thread_count).boxed()
+        };
+        // A mount exits if it was evicted, and has then missed a finalization.
+        self.start_process(host, async move {
+            tokio::select! {
+                biased;
+                reason = environment.cluster_version.wait_until_unsupported() => tracing::warn!(reason, "exiting"),
+                () = task => {}
+            }
+        });
     }
 
     fn start_process(&self, host: String, task: impl Future<Output = ()> + Send + 'static) {

@@ -103,12 +103,14 @@ impl ClusterState {
     }
 
     pub(super) fn evict_client(&mut self, client_id: ClientId) {
+        self.client_processes.remove(&client_id);
         if self.is_registered(client_id) || self.clients.fenced.contains_key(&client_id) {
             self.evictions.client_ids.insert(client_id);
         }
     }
 
     pub(super) fn evict_all_clients(&mut self) {
+        self.client_processes.clear();
         self.evictions = Evictions { last_client_id: self.clients.last_client_id, client_ids: OrdSet::new() };
     }
 
@@ -162,10 +164,7 @@ impl ClusterState {
             return Err(format!("too many registered clients (limit={})", self.limits.max_clients));
         }
         self.clients.last_client_id.0 += 1;
-        let (client_id, name) = (
-            self.clients.last_client_id,
-            &name[..name.floor_char_boundary(self.limits.max_client_name_bytes as usize)],
-        );
+        let (client_id, name) = (self.clients.last_client_id, self.limits.truncate_client_name(name));
         let client = Client {
             name: name.into(),
             lease,
@@ -198,6 +197,7 @@ impl ClusterState {
             clients.fenced.remove(&expired_client_id);
             self.evictions.client_ids.remove(&expired_client_id);
             self.intents.last_numbers.remove(&expired_client_id);
+            self.client_processes.remove(&expired_client_id);
         }
         let raft_index = self.applied_index;
         tracing::info!(target: EVENT_TARGET, event = "fence", raft_index, client_id = client_id.0, last_applied_transaction);

@@ -118,6 +118,7 @@ impl ClusterState {
             self.id_floor,
             self.main_root.map_or(0, |root| root.block.checksum),
             self.get_clients().len() as u64,
+            self.client_processes.len() as u64,
             self.commit_count(),
             self.max_sequence(),
             self.max_time(),

@@ -9,6 +9,7 @@
 //! 4. No outcome depends on a build's policy. [`Limits`] and the first placement arrive in commands, and a fix that changes
 //!    what a command does is a new command. A replica whose [digest](digest) differs from the majority's stops.
 
+mod client_processes;
 mod clients;
 mod digest;
 mod feed;
@@ -85,7 +86,7 @@ pub enum Command {
         map_epoch: u64,
         changes: Vec<PlacementChange>,
     },
-    /// Output: `Registered`.
+    /// `RegisterProcess`, without a record of the process.
     RegisterClient {
         name: String,
         lease: Duration,
@@ -161,6 +162,14 @@ pub enum Command {
     LockHistory(LockHistoryCommand),
     /// Replaces what `list_witness_sets` returns. Output: `Done`.
     SetWitnessSets(Vec<WitnessSet>),
+    /// Output: `Registered`.
+    RegisterProcess {
+        name: String,
+        lease: Duration,
+        identity: logmerge_rpc::messages::ProcessIdentity,
+    },
+    /// The client has closed or exited, so its process will not rejoin. Output: `Done`.
+    RemoveProcess(ClientId),
     /// Replaces the voters' published addresses. Output: `Done`.
     #[serde(with = "VariantSince::<5>")]
     SetServerAddresses(Vec<String>),
@@ -232,6 +241,7 @@ pub struct ClusterState {
     pub needs_block_verification: bool,
     pub lock_history: LockHistory,
     witness_sets: Vec<WitnessSet>,
+    client_processes: client_processes::ClientProcesses,
     /// By server index.
     #[serde(with = "FieldSince::<5>")]
     server_addresses: Arc<Vec<String>>,
@@ -329,6 +339,10 @@ impl ClusterState {
             Command::FenceClient { client_id } if !self.get_intent_log(client_id).segments.is_empty() => {
                 return Err(format!("the client has an open intent segment (client_id={client_id})"));
             }
+            Command::RegisterProcess { name, lease, identity } => {
+                return self.register_process(&name, lease, identity).map(Output::Registered);
+            }
+            Command::RemoveProcess(client_id) => _ = self.client_processes.remove(&client_id),
             Command::FenceClient { client_id } => return Ok(self.fence_client(client_id)),
             Command::Commit { client_id, record } => {
                 return self.apply_commit(client_id, *record).map(Output::Committed);

@@ -25,6 +25,12 @@ pub struct Limits {
     pub max_address_bytes: u32,
 }
 
+impl Limits {
+    pub(crate) fn truncate_client_name<'a>(&self, name: &'a str) -> &'a str {
+        &name[..name.floor_char_boundary(self.max_client_name_bytes as usize)]
+    }
+}
+
 impl Default for Limits {
     /// The limits of format version 3.
     fn default() -> Self {

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_check::fsck::{FsckOptions, check_cluster};
-use logmerge_format::Version;
+use logmerge_format::{ClientId, Version};
 use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Role;
-use logmerge_rpc::messages::NodeKind;
+use logmerge_rpc::messages::{NodeKind, ServerRequest};
 use logmerge_runtime::simulated::SimulatedDisk;
 use logmerge_runtime::{ByteSize, Disk, Settings};
 use logmerge_server::Server;
@@ -320,4 +320,65 @@ async fn nodes_with_the_old_file_follow_a_moved_server() {
 #[tokio::test(start_paused = true)]
 async fn nodes_with_the_old_file_leave_a_replaced_server_that_still_runs() {
     check_moved_server(true).await;
+}
+
+const ISOLATED_HOST: &str = "isolated";
+
+/// Returns a client of `version` that has an uncommitted file, is cut off, and has been fenced.
+async fn create_fenced_client(cluster: &TestCluster, version: Version) -> FileSystem {
+    install_version(cluster, version);
+    let transport = cluster.create_transport(ISOLATED_HOST, Role::Client);
+    let client = FileSystem::connect(transport, Options::for_mount(ISOLATED_HOST)).await.unwrap();
+    install_version(cluster, NEW);
+    commit_file(&client, "committed").await;
+    client.write("uncommitted", "contents").await.unwrap();
+    cluster.network().isolate_host(ISOLATED_HOST);
+    sleep(3 * LEASE).await;
+    client
+}
+
+#[tokio::test(start_paused = true)]
+async fn fenced_old_client_blocks_the_finalization_until_it_has_replayed_and_closed() {
+    let cluster = start_upgraded_cluster().await;
+    let client = create_fenced_client(&cluster, OLD).await;
+    restart_nodes(&cluster, SERVERS).await;
+    let error = cluster.finalize_upgrade().await.unwrap_err().to_string();
+    assert!(
+        ["is fenced", ISOLATED_HOST, "blocking_node_count=1"].iter().all(|text| error.contains(text)),
+        "{error}"
+    );
+    cluster.network().heal_partitions();
+    client.commit().await.unwrap();
+    assert_eq!(client.fence_count(), 1);
+    client.close().await.unwrap();
+    cluster.finalize_upgrade().await.unwrap();
+    assert_eq!(connect_client(&cluster).await.unwrap().read("uncommitted").await.unwrap(), b"contents");
+}
+
+#[tokio::test(start_paused = true)]
+async fn fenced_new_client_replays_after_the_finalization() {
+    let cluster = start_upgraded_cluster().await;
+    let client = create_fenced_client(&cluster, NEW).await;
+    cluster.finalize_upgrade().await.unwrap();
+    cluster.network().heal_partitions();
+    client.commit().await.unwrap();
+    assert_eq!(client.fence_count(), 1);
+    assert_eq!(connect_client(&cluster).await.unwrap().read("uncommitted").await.unwrap(), b"contents");
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_of_an_evicted_old_client_fail_with_the_cause_after_the_finalization() {
+    let cluster = start_upgraded_cluster().await;
+    let client = create_fenced_client(&cluster, OLD).await;
+    let status = cluster.get_upgrade_status().await;
+    let client_id = ClientId(status.nodes.iter().find(|node| node.is_fenced).unwrap().id);
+    cluster.call_leader(ServerRequest::EvictClient(client_id)).await;
+    cluster.finalize_upgrade().await.unwrap();
+    let (waiting_read, ()) = tokio::join!(timeout(3 * LEASE, client.read("committed")), async {
+        sleep(LEASE).await;
+        cluster.network().heal_partitions();
+    });
+    for error in [waiting_read.unwrap().unwrap_err(), client.commit().await.unwrap_err()] {
+        assert!(error.to_string().contains(&format!("cluster_version={NEW}, max_version={OLD}")), "{error}");
+    }
 }

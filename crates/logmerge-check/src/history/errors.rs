@@ -4,7 +4,7 @@
 //! |---|---|
 //! | `ENOSPC`, `EAGAIN` | The leader refused the client credit for that reason. A mount never returns `EAGAIN` |
 //! | `ENOTCONN`, `ECONNABORTED` | The client is gone: it changes or opens nothing afterwards, and is fenced after its last change |
-//! | `EIO` from a commit | A fence since the thread's previous commit, which may have dropped a change |
+//! | `EIO` from a commit | A fence since the thread's previous commit, which may have dropped a change. An unrecorded change counts only if the commit started before the replay had ended |
 //! | `EIO` from a change | A fence that may have found an uncommitted change of its uid, which has since made no change and has not been resumed |
 //! | `EIO` | A fence during the request, which discards what its first system calls made |
 //! | `NotFound` | A directory that the change needs is not known to be durable; or a fence during the request, if that makes a temporary name |
@@ -155,8 +155,11 @@ impl ErrorChecker<'_> {
                 std::iter::from_fn(|| cursor.take_cause(&events.fence_times, end_time, max_clock_skew)).any(
                     |time| {
                         fences.list_between(time, time).any(|fence| {
-                            list_uncommitted_uids(&process.operations, fence)
-                                .any(|uid| fence.may_have_refused(uid))
+                            let awaits_replay =
+                                fence.replay_end_time.is_none_or(|time| operation.invoke_time <= time);
+                            process.has_unrecorded_changes && awaits_replay
+                                || list_uncommitted_uids(&process.operations, fence)
+                                    .any(|uid| fence.may_have_refused(uid))
                         })
                     },
                 )

@@ -68,6 +68,7 @@ impl fmt::Display for Operation<'_> {
 pub(super) struct Process<'a> {
     pub client_name: &'a str,
     pub waits_for_admission: bool,
+    pub has_unrecorded_changes: bool,
     /// Sorted by invoke time.
     pub operations: Vec<Operation<'a>>,
 }
@@ -80,13 +81,14 @@ pub(super) fn pair_records<'a>(
     let mut outstanding_indexes = BTreeMap::new();
     for record in records {
         match *record {
-            Record::Start { process_id, ref client_name, waits_for_admission } => {
+            Record::Start { process_id, ref client_name, waits_for_admission, has_unrecorded_changes } => {
                 if processes.contains_key(&process_id) {
                     let message = format!("process id is repeated (process_id={process_id})");
                     report.add_violation(ViolationKind::MalformedHistory, message);
                 }
                 let process = processes.entry(process_id).or_default();
                 (process.client_name, process.waits_for_admission) = (client_name, waits_for_admission);
+                process.has_unrecorded_changes = has_unrecorded_changes;
             }
             Record::Invoke { thread_id, time, request } => {
                 let operations = &mut processes.entry(thread_id.process_id).or_default().operations;

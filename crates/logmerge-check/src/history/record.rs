@@ -136,6 +136,8 @@ pub enum Record {
         client_name: String,
         /// Whether the client waits at the hard backlog limit, as a mount does.
         waits_for_admission: bool,
+        /// Whether the client also makes changes that the history lacks.
+        has_unrecorded_changes: bool,
     },
     Invoke {
         thread_id: ThreadId,

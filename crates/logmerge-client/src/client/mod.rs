@@ -135,7 +135,7 @@ impl Client {
         let handle = {
             let mut state = self.shared.state.lock();
             if state.process.lifecycle() >= Lifecycle::Closed {
-                return Err(ClientError::Closed);
+                return Err(self.shared.create_closed_error());
             }
             start(&mut state)
         };

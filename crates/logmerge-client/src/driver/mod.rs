@@ -76,6 +76,7 @@ impl Client {
                 result = find_first_leader(&shared) => result.map_err(ClientError::Refused)?,
                 never = learn_leader_address(&shared) => match never {},
             };
+            supervisor.watch_cluster_version();
             supervisor.spawn_task("session", run_session(shared.clone(), connection));
             supervisor.spawn_task("invalidations", run_invalidations(shared.clone(), invalidations));
             supervisor.spawn_task("writer_probes", run_writer_probes(shared.clone()));

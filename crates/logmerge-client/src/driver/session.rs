@@ -305,6 +305,7 @@ async fn run_stream(
                     }
                     Ok(ServerMessage::Opened { client_id, raft_index, leader_time, position, .. }) => {
                         state.process.last_position = Some(position);
+                        state.process.last_client_id = Some(client_id);
                         shared.blocks.set_generation_nonce(position.generation_nonce);
                         tracing::debug!(%client_id, server_index, "session opened");
                         (is_open, unanswered_renewal_count, search) = (true, 0, None);

@@ -1,6 +1,7 @@
-//! Fails the client when one of its tasks panics. Its calls would otherwise wait for that task forever.
+//! Fails the client when one of its tasks panics, or the cluster has a version that it does not support. Its calls would
+//! otherwise wait forever.
 //!
-//! An invariant is then broken, so nothing more is committed or replayed. The cluster sees a crash, and fences the client.
+//! After a panic an invariant is broken, so nothing more is committed or replayed. The cluster sees a crash, and fences the client.
 
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
@@ -14,7 +15,7 @@ use crate::shared::Shared;
 pub(super) struct Supervisor {
     shared: Arc<Shared>,
     tasks: JoinSet<()>,
-    /// Cancelled by the first panic.
+    /// Cancelled by the first failure.
     failure: CancellationToken,
 }
 
@@ -39,6 +40,19 @@ impl Supervisor {
                 failure.cancel();
                 shared.state.lock().fail_client();
             }
+        });
+    }
+
+    pub fn watch_cluster_version(&mut self) {
+        let (shared, failure) = (self.shared.clone(), self.failure.clone());
+        self.spawn_task("cluster_version", async move {
+            let reason = shared.transport.environment().cluster_version.wait_until_unsupported().await;
+            tracing::error!(
+                reason,
+                "the client cannot rejoin; its calls fail and its uncommitted changes are lost"
+            );
+            failure.cancel();
+            shared.state.lock().fail_client();
         });
     }
 

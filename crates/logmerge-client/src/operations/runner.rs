@@ -88,7 +88,7 @@ impl<'a> Runner<'a> {
         let state = &mut *self.shared.state.lock();
         if !self.is_replay {
             if state.process.lifecycle() != Lifecycle::Running {
-                return Err(ClientError::Closed);
+                return Err(self.shared.create_closed_error());
             } else if state.process.replay_gate.is_closed() {
                 return Ok(Some(Wait::StateChange(self.shared.signals.state_changed.notified())));
             }

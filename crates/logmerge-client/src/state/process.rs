@@ -31,6 +31,8 @@ pub(crate) struct ProcessState {
     pub lease: Lease,
     /// From the last `Opened`, advanced by each later view, allocation and commit.
     pub last_position: Option<WitnessRecord>,
+    /// From the last `Opened`.
+    pub last_client_id: Option<logmerge_format::ClientId>,
     /// The uids of the advisory locks that a registration could not reclaim.
     pub lost_lock_uids: BTreeSet<u32>,
     /// As last reported to the leader.

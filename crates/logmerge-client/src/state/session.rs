@@ -4,7 +4,9 @@
 
 use logmerge_format::{InodeGroup, KeyRange};
 use logmerge_rpc::Sender;
-use logmerge_rpc::messages::{ClientMessage, LockMode, RequestId, ServerMessage, SessionReport};
+use logmerge_rpc::messages::{
+    ClientMessage, LockMode, ProcessIdentity, RequestId, ServerMessage, SessionReport,
+};
 
 use super::State;
 use super::process::Lifecycle;
@@ -39,6 +41,10 @@ impl State {
             lease,
             report,
             last_position: self.process.last_position,
+            identity: ProcessIdentity {
+                previous_client_id: self.process.last_client_id,
+                max_version: self.environment.cluster_version.max_version(),
+            },
         });
 
         for pending in self.commits.iter_records() {

@@ -103,6 +103,8 @@ pub struct NodeVersion {
     /// The newest version that the node supports. `None` if it is down, or has not reported to this leader.
     pub version: Option<Version>,
     pub release: Option<String>,
+    /// A client that may return with uncommitted changes.
+    pub is_fenced: bool,
 }
 
 impl NodeVersion {
@@ -121,6 +123,12 @@ impl UpgradeStatus {
     pub fn check_support(&self, version: Version) -> Result<(), String> {
         const MAX_LISTED_NODES: usize = 10;
         let describe_node = |node: &NodeVersion| match node.version {
+            Some(version) if node.is_fenced => format!(
+                "\n  {} ({}) supports only version {version}, is fenced, and may return with uncommitted changes; \
+                 wait for it, or give them up with --evict-fenced",
+                node.get_key(),
+                node.name
+            ),
             Some(version) => {
                 format!("\n  {} ({}) supports only version {version}", node.get_key(), node.name)
             }

@@ -60,6 +60,15 @@ pub struct SweepPermit {
     pub fence_count: u64,
 }
 
+/// What a registration records of the client's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProcessIdentity {
+    /// The last client id that the process has had.
+    pub previous_client_id: Option<ClientId>,
+    /// The newest version that the process supports.
+    pub max_version: logmerge_format::Version,
+}
+
 /// What a client holds at the leader.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct SessionReport {
@@ -87,6 +96,7 @@ pub enum ClientMessage {
         report: SessionReport,
         /// From the last `Opened` that the process has received, under any client id, advanced by each later `position`.
         last_position: Option<WitnessRecord>,
+        identity: ProcessIdentity,
     },
     /// Unregisters the client after its last commit. Answered by `Fenced`.
     Close,

@@ -22,7 +22,7 @@ async fn run_handshake(
         let stream = network.connect(SERVER_ADDRESS).await?;
         SecureStream::connect(stream, &credentials, hello.service)
             .await?
-            .send_hello(protocol_version, hello)
+            .send_hello(protocol_version, hello, &logmerge_runtime::ClusterVersion::new(Version::LATEST))
             .await
     };
     let accept = async {
@@ -178,7 +178,7 @@ async fn node_of_another_protocol_version_is_listed_for_six_leases() {
         fixture.create_client_transport().environment().network.connect(SERVER_ADDRESS).await.unwrap();
     let credentials = fixture.credentials.get_credentials(Role::Client);
     let mut stream = SecureStream::connect(stream, &credentials, Service::Session).await.unwrap();
-    stream.send_hello(8, SESSION_HELLO).await.unwrap_err();
+    stream.send_hello(8, SESSION_HELLO, &server.environment().cluster_version).await.unwrap_err();
     let [peer] = &server.list_refused_peers()[..] else { panic!("expected one refused peer") };
     assert!(peer.role == Role::Client && peer.reason.contains("version mismatch"), "{peer:?}");
     tokio::time::sleep(6 * LEASE).await;

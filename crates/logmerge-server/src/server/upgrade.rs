@@ -1,7 +1,8 @@
 //! The versions that the nodes have reported in this term, and the finalization of an upgrade.
 //!
 //! Servers, shard servers, stores and clients are listed from the replicated state, so one that has not reported blocks the
-//! finalization. Workers hold nothing and do not register: they are listed while they report.
+//! finalization. So does a fenced client of an older release, which could not replay its uncommitted changes afterward.
+//! Workers hold nothing and do not register: they are listed while they report.
 
 use std::collections::BTreeMap;
 
@@ -45,15 +46,29 @@ impl NodeReports {
         self.reports.get(&node.key).map(|(report, _)| report).filter(|_| node.is_up)
     }
 
-    fn build_status(&self, cluster_version: Version, nodes: Vec<Node>) -> UpgradeStatus {
+    fn build_status(
+        &self,
+        cluster_version: Version,
+        state: &ClusterState,
+        nodes: Vec<Node>,
+    ) -> UpgradeStatus {
         let nodes = nodes.into_iter().map(|node| NodeVersion {
             version: self.find_report(&node).map(|report| report.max_version),
             release: self.find_report(&node).map(|report| report.release.clone()),
             kind: node.key.kind,
             id: node.key.id,
             name: node.name,
+            is_fenced: false,
         });
-        UpgradeStatus { cluster_version, nodes: nodes.collect() }
+        let fenced_clients = state.list_fenced_processes().map(|(client_id, process)| NodeVersion {
+            kind: NodeKind::Client,
+            id: client_id.0,
+            name: process.name.to_string(),
+            version: Some(process.max_version),
+            release: None,
+            is_fenced: true,
+        });
+        UpgradeStatus { cluster_version, nodes: nodes.chain(fenced_clients).collect() }
     }
 }
 
@@ -142,7 +157,7 @@ impl Leader {
 
     pub(super) fn build_upgrade_status(&self, state: &ClusterState) -> UpgradeStatus {
         let nodes = self.list_nodes(state);
-        self.node_reports.lock().build_status(self.leadership.version(), nodes)
+        self.node_reports.lock().build_status(self.leadership.version(), state, nodes)
     }
 
     /// Succeeds if the cluster has `version`. If every node supports it, ends the term, and the caller repeats its request.
@@ -158,7 +173,7 @@ impl Leader {
         // A node may register until the term has ended.
         self.leadership.raise_version(version, move |state| {
             let nodes = list_registered_nodes(state, |_| true);
-            reports.lock().build_status(status.cluster_version, nodes).check_support(version)
+            reports.lock().build_status(status.cluster_version, state, nodes).check_support(version)
         });
         Err(ServerError::NotLeader { leader: None })
     }

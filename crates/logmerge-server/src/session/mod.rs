@@ -24,7 +24,7 @@ use logmerge_format::{ClientId, StoreId};
 use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ClientRefusal, ClientRegistration, ContendedDirectory, CreditKind,
-    MAX_BLOCKING_CLIENTS, ServerMessage, StorePartition, SweepPermit, WitnessRecord,
+    MAX_BLOCKING_CLIENTS, ProcessIdentity, ServerMessage, StorePartition, SweepPermit, WitnessRecord,
 };
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_runtime::{Counter, DurationHistogram, Environment, HashMap};
@@ -136,9 +136,15 @@ impl Context {
         self.update_state(|state| state.add_client(client_id, lease));
     }
 
-    async fn register_client(&self, name: String, lease: Duration) -> Result<Output, NotLeader> {
+    async fn register_client(
+        &self,
+        name: String,
+        lease: Duration,
+        identity: ProcessIdentity,
+    ) -> Result<Output, NotLeader> {
         let _permit = self.registration_lock.read().await;
-        let output = self.leadership.propose(Command::RegisterClient { name: name.clone(), lease }).await?;
+        let command = Command::RegisterProcess { name: name.clone(), lease, identity };
+        let output = self.leadership.propose(command).await?;
         if let Output::Registered(client_id) = output {
             self.fenced_clients.lock().record_registration(&name);
             self.add_client(client_id, lease);
@@ -159,7 +165,11 @@ impl Context {
     /// Fences a client that no longer uses its lease, without waiting for its end.
     async fn fence_stopped_client(self: &Arc<Self>, client_id: ClientId) -> Result<(), NotLeader> {
         self.get_lease(client_id).inspect(|lease| lease.lock().mark_fence_proposed());
-        run_detached(self, |context| async move { context.fence_client(client_id).await }).await
+        run_detached(self, |context| async move {
+            let removal = context.leadership.propose(Command::RemoveProcess(client_id));
+            futures::try_join!(removal, context.fence_client(client_id)).map(drop)
+        })
+        .await
     }
 
     /// Whether the client that has seen `record` has run since before the cluster was restored.

@@ -103,7 +103,8 @@ impl<'a> Stream<'a> {
         self.sender.send(&context.choose_route())?;
         let message = receiver.receive().await?;
         validate_message(&message).map_err(StreamError::Protocol)?;
-        let ClientMessage::Open { client_id, stream_number, name, lease, report, last_position } = message
+        let ClientMessage::Open { client_id, stream_number, name, lease, report, last_position, identity } =
+            message
         else {
             return Err(StreamError::Protocol("the first message is not Open".into()));
         };
@@ -116,18 +117,17 @@ impl<'a> Stream<'a> {
             self.sender.send(&ServerMessage::UnknownPosition)?;
             return Err(StreamError::NotRenewable);
         }
-        let client_id =
-            match client_id {
-                Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
-                None => match run_detached(context, |context| async move {
-                    context.register_client(name, lease).await
-                })
-                .await?
-                {
-                    Output::Registered(client_id) => client_id,
-                    output => return Err(convert_refusal(output)),
-                },
-            };
+        let client_id = match client_id {
+            Some(client_id) => context.leadership.confirm_leadership().await.map(|()| client_id)?,
+            None => match run_detached(context, |context| async move {
+                context.register_client(name, lease, identity).await
+            })
+            .await?
+            {
+                Output::Registered(client_id) => client_id,
+                output => return Err(convert_refusal(output)),
+            },
+        };
         let position = context.witnesses.create_record().await?;
         self.id = StreamId { client_id, stream_number };
         self.reclaiming_ids = report.fenced_client_id.into_iter().chain([client_id]).collect();

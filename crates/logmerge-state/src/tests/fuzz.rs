@@ -116,6 +116,15 @@ const STEPS: &[Step] = &[
     |_| Command::RemoveShardServer(ServerId::FIRST_SHARD_SERVER),
     |_| Command::FenceClient { client_id: CLIENT },
     |_| Command::MakeCut,
+    |_| Command::RegisterProcess {
+        name: "client".to_owned(),
+        lease: Duration::from_secs(10),
+        identity: logmerge_rpc::messages::ProcessIdentity {
+            previous_client_id: Some(CLIENT),
+            max_version: logmerge_format::Version::LATEST,
+        },
+    },
+    |_| Command::RemoveProcess(CLIENT),
 ];
 
 fn is_refusal(output: &Output) -> bool {

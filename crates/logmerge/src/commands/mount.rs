@@ -106,12 +106,20 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     };
     drop(reservation);
     tracing::info!(mount_point = %path, "mounted");
+    tokio::spawn(exit_on_unsupported_version(transport.clone()));
     if transport.environment().settings.mount_worker {
         start_low_priority_worker(transport, name).context("start merge worker failed")?;
     }
     mount.serve_until(termination, shutdown_timeout).await?;
     tracing::info!(mount_point = %path, "unmounted");
     Ok(())
+}
+
+/// Does not unmount, so that calls fail with `ENOTCONN` instead of using the covered directory.
+async fn exit_on_unsupported_version(transport: Transport) {
+    let reason = transport.environment().cluster_version.wait_until_unsupported().await;
+    let _ = writeln!(io::stderr(), "error: {reason}");
+    std::process::exit(1)
 }
 
 /// The main function of a mount's watchdog process, whose second argument is the configuration file.

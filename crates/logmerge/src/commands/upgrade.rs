@@ -30,7 +30,11 @@ enum Action {
         json: bool,
     },
     /// Raise the cluster to this binary's version, if every node supports it. This cannot be undone
-    Finalize,
+    Finalize {
+        /// First evict the fenced clients of the previous release. Their uncommitted changes are lost
+        #[arg(long)]
+        evict_fenced: bool,
+    },
 }
 
 fn format_status(status: &UpgradeStatus, max_version: Version) -> String {
@@ -40,7 +44,7 @@ fn format_status(status: &UpgradeStatus, max_version: Version) -> String {
     );
     for node in &status.nodes {
         let version = node.version.map_or("unknown".into(), |version| version.to_string());
-        let release = node.release.as_deref().unwrap_or("-");
+        let release = node.release.as_deref().unwrap_or(if node.is_fenced { "(fenced)" } else { "-" });
         text += &format!("{:<20} {version:<8} {release:<8} {}\n", node.get_key().to_string(), node.name);
     }
     let version = status.nodes.iter().filter_map(|node| node.version).fold(max_version, Version::max);
@@ -59,12 +63,17 @@ fn format_status(status: &UpgradeStatus, max_version: Version) -> String {
 pub async fn run(Arguments { action }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let admin = options.create_admin_client()?;
     let version = admin.max_version();
+    if let Action::Finalize { evict_fenced: true } = action {
+        for client in admin.evict_fenced_clients().await? {
+            print_line(format!("{} ({}) is evicted", client.get_key(), client.name.escape_debug()))?;
+        }
+    }
     match action {
         Action::Status { json: true } => print_json(&admin.get_upgrade_status().await?),
         Action::Status { json: false } => {
             print_line(format_status(&admin.get_upgrade_status().await?, version))
         }
-        Action::Finalize => match admin.finalize_upgrade().await? {
+        Action::Finalize { .. } => match admin.finalize_upgrade().await? {
             previous if previous < version => {
                 print_line(format!("raised the cluster from version {previous} to {version}"))
             }

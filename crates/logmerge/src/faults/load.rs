@@ -118,6 +118,7 @@ impl Load {
                 process_id,
                 client_name: client_name.clone(),
                 waits_for_admission: true,
+                has_unrecorded_changes: false,
             });
             let is_complete = self.run_threads(mount_index, process_id, Arc::new(directory));
             if self.options.read_all {

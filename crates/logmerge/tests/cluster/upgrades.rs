@@ -112,3 +112,25 @@ fn cluster_is_upgraded_rolled_back_upgraded_and_finalized_under_load() {
         cluster.run_command("fsck --read-data");
     });
 }
+
+#[test]
+fn fenced_old_mount_blocks_the_finalization_and_exits_with_the_cause_if_it_was_evicted() {
+    run_in_own_process(|| {
+        let cluster = Cluster::create_directory();
+        start_stopped_nodes(&cluster, OLD);
+        (1..3).for_each(|index| cluster.stop_mount(index));
+        NODES.into_iter().for_each(|node| stop_node(&cluster, node, Signal::TERM));
+        start_stopped_nodes(&cluster, NEW);
+        wait_until(|| count_nodes(&cluster, NEW) == NODES.len() + 2 && count_nodes(&cluster, OLD) == 1);
+        cluster.assert_command_fails("upgrade finalize --evict-fenced", "mnt/0) supports only version");
+
+        cluster.send_signal("mount-0", Signal::STOP);
+        wait_until(|| cluster.run_command("upgrade status").contains("(fenced)"));
+        cluster.assert_command_fails("upgrade finalize", "may return with uncommitted changes");
+        assert!(cluster.run_command("upgrade finalize --evict-fenced").contains("mnt/0) is evicted"));
+
+        cluster.send_signal("mount-0", Signal::CONT);
+        cluster.run_script("flock mount-0/pid true; grep 'error: the cluster was upgraded' mount-0/log");
+        cluster.assert_command_fails("status mnt/0", "the mount's process has exited");
+    });
+}

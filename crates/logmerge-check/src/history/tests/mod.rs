@@ -27,6 +27,7 @@ fn create_records(calls: &[Call]) -> Vec<Record> {
         process_id,
         client_name: process_id.to_string(),
         waits_for_admission: process_id == 3,
+        has_unrecorded_changes: false,
     });
     let calls = (1..).zip(calls.iter().cloned()).flat_map(|(number, (process_id, request, response))| {
         let (thread_id, time) = (ThreadId { process_id, thread_index: 0, uid: 0 }, 10 * number);
@@ -341,6 +342,23 @@ fn loss_is_reported_once_and_only_if_a_change_was_uncommitted() {
     ] {
         let violations = check_calls(&calls.map(Clone::clone), Some(fence_time));
         assert_eq!(violations, vec![UnexpectedError; expected_count], "{calls:?}");
+    }
+}
+
+#[test]
+fn unrecorded_change_explains_only_a_commit_that_waits_for_its_replay() {
+    let (read, failed_commit) = ((1, READ, Value(ABSENT)), (1, Commit, Failed { errno: libc::EIO }));
+    for (calls, has_changes, fence_time, expected_count) in [
+        ([&read, &failed_commit], true, Some(15), 0),
+        ([&read, &failed_commit], false, Some(15), 1),
+        ([&read, &failed_commit], true, None, 1),
+        ([&read, &failed_commit], true, Some(5), 1),
+    ] {
+        let mut records = create_records(&calls.map(Clone::clone));
+        let Record::Start { has_unrecorded_changes, .. } = &mut records[0] else { unreachable!() };
+        *has_unrecorded_changes = has_changes;
+        let violations = list_violations(&records, &create_events(fence_time.map(create_fence)), 0);
+        assert_eq!(violations, vec![UnexpectedError; expected_count], "{has_changes} {fence_time:?}");
     }
 }
 
