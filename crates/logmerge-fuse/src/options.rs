@@ -21,6 +21,10 @@ pub struct MountOptions {
     pub no_thread_placement: bool,
     /// Makes every change fail with `EROFS`.
     pub read_only: bool,
+    /// As in mount(8).
+    pub noexec: bool,
+    /// As in mount(8).
+    pub nosymfollow: bool,
     /// The directory to mount instead of the root.
     pub subdirectory: Option<PathBuf>,
     /// They follow [`WATCHDOG_ARGUMENT`](crate::WATCHDOG_ARGUMENT), for the program's own use. The watchdog runs in `/`.

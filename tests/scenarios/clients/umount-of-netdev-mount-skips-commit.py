@@ -6,24 +6,13 @@ It needs packaging/ two levels above PYTHONPATH.
 """
 
 import os
-import shutil
 import signal
 import subprocess
-from pathlib import Path
 
-import fixture
 from fixture.isolation import run_scenario
 from fixture.loopback_cluster import start_servers_and_stores
+from fixture.packaging import install_helper
 from fixture.processes import run_command, send_signal
-
-
-def install_helper(binary, directory):
-    """Affects only the scenario's mount namespace."""
-    (directory / "sbin").mkdir()
-    shutil.copy(Path(fixture.__file__).resolve().parents[3] / "packaging/mount.logmerge", directory / "sbin")
-    run_command("mount", "-t", "overlay", "-o", f"lowerdir={directory}/sbin:/sbin", "overlay", "/sbin")
-    run_command("mount", "-t", "tmpfs", "tmpfs", "/usr/local/bin")
-    os.symlink(binary, "/usr/local/bin/logmerge")
 
 
 def run_test(binary, directory, is_control):

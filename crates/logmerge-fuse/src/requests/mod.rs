@@ -88,7 +88,7 @@ impl RequestHandler {
     pub fn start_session(self) -> io::Result<(Session<Self>, ManuallyDrop<OwnedFd>)> {
         let mut config = Config::default();
         config.n_threads = Some(self.port.options.get_thread_count()?);
-        let (device, detached_mount) = mount_on_loop_device(self.port.options.read_only, |directory| {
+        let (device, detached_mount) = mount_on_loop_device(&self.port.options, |directory| {
             self.device_commits.attach_mount_device(&self.state, directory)
         })?;
         Ok((Session::from_fd(self, device, SessionACL::All, config)?, detached_mount))

@@ -15,6 +15,7 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MoveMountFlags};
 use rustix::thread::UnshareFlags;
 
 use crate::linux::detached_mount::create_detached_mount;
+use crate::options::MountOptions;
 
 /// The source and the subtype in the mount table.
 pub const FILE_SYSTEM_NAME: &str = "logmerge";
@@ -26,7 +27,7 @@ const MAX_ATTACH_ATTEMPTS: usize = 1024;
 /// Closing the latter would wait for the reply to DESTROY, so until a session is running only the exit of the process may close it.
 /// `attach_device` creates the node of a loop device in that directory. Its result is kept until the device is mounted.
 pub fn mount_on_loop_device<T>(
-    is_read_only: bool,
+    options: &MountOptions,
     attach_device: impl FnOnce(&OwnedFd) -> io::Result<T>,
 ) -> io::Result<(OwnedFd, ManuallyDrop<OwnedFd>)> {
     let node_directory = create_detached_mount("tmpfs")?;
@@ -45,7 +46,7 @@ pub fn mount_on_loop_device<T>(
     ] {
         rustix::mount::fsconfig_set_string(&context, key, value)?;
     }
-    for key in ["allow_other", "default_permissions", if is_read_only { "ro" } else { "rw" }] {
+    for key in ["allow_other", "default_permissions", if options.read_only { "ro" } else { "rw" }] {
         rustix::mount::fsconfig_set_flag(&context, key)?;
     }
     // The device's path is relative, so that the source in the mount table equals the one in `/etc/fstab`.
@@ -59,7 +60,9 @@ pub fn mount_on_loop_device<T>(
     let mut attributes = MountAttrFlags::MOUNT_ATTR_NODEV
         | MountAttrFlags::MOUNT_ATTR_NOSUID
         | MountAttrFlags::MOUNT_ATTR_NOATIME;
-    attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, is_read_only);
+    attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, options.read_only);
+    attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, options.noexec);
+    attributes.set(MountAttrFlags::MOUNT_ATTR_NOSYMFOLLOW, options.nosymfollow);
     let mount = rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
     Ok((fuse_device.into(), ManuallyDrop::new(mount)))
 }

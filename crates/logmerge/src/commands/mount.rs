@@ -34,6 +34,12 @@ pub struct Arguments {
     /// Refuse every change through this mount
     #[arg(long)]
     read_only: bool,
+    /// Refuse to execute programs on this mount
+    #[arg(long)]
+    noexec: bool,
+    /// Do not follow symbolic links on this mount
+    #[arg(long)]
+    nosymfollow: bool,
     /// Mount this directory of the file system instead of its root
     #[arg(long, value_name = "PATH")]
     subdirectory: Option<PathBuf>,
@@ -68,6 +74,8 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         legacy_kernel,
         no_thread_placement,
         read_only,
+        noexec,
+        nosymfollow,
         subdirectory,
         timeout,
         shutdown_timeout,
@@ -93,6 +101,8 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         local_posix_locks,
         no_thread_placement,
         read_only,
+        noexec,
+        nosymfollow,
         subdirectory,
         watchdog_arguments: vec![std::path::absolute(options.get_config_path())?.into()],
     };
