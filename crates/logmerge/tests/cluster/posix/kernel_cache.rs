@@ -3,6 +3,7 @@
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::Path;
+use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
@@ -117,17 +118,44 @@ fn name_under_constant_revalidation_disappears_with_its_rename() {
 fn attributes_under_constant_stat_follow_local_and_remote_changes() {
     run_in_each_kernel_mode("", |_, mounts| {
         let files = [0, 1].map(|index| File::create(mounts[index].join("file")).unwrap());
+        // The checks overlap each change, and their replies have been applied when the time is read. A read that overlaps the
+        // kernel's store of a reply is the subject of the next test.
+        let running_checks = RwLock::new(());
+        let read_time = || {
+            let _guard = running_checks.write().unwrap();
+            mounts[0].metadata().unwrap().modified().unwrap()
+        };
         let change = |round: u32| {
-            let previous_time = mounts[0].metadata().unwrap().modified().unwrap();
+            let previous_time = read_time();
             let mount_index = round as usize / 4 % 2;
             File::create(mounts[mount_index].join(round.to_string())).unwrap();
-            assert!(mounts[0].metadata().unwrap().modified().unwrap() > previous_time, "round={round}");
+            assert!(read_time() > previous_time, "round={round}");
             files[round as usize % 2].set_len(round.into()).unwrap();
         };
         check_during_changes(200, change, |round| {
+            let _guard = running_checks.read().unwrap();
             assert!(mounts[0].is_dir());
             assert!(mounts[0].join("file").metadata().unwrap().len() >= round.into(), "round={round}");
         });
+    });
+}
+
+#[test]
+#[ignore = "expected failure: the kernel marks attributes as valid before it stores them"]
+fn stat_that_overlaps_the_reply_to_another_thread_returns_the_new_time() {
+    let cluster = Cluster::start("--mounts 1");
+    let mount = cluster.get_path("mnt/0");
+    let directory = File::open(&mount).unwrap();
+    let read_time = || directory.metadata().unwrap().modified().unwrap();
+    let previous_time = RwLock::new(read_time());
+    let change = |round: u32| {
+        let time = read_time();
+        File::create(mount.join(round.to_string())).unwrap();
+        *previous_time.write().unwrap() = time;
+    };
+    check_during_changes(200_000, change, |round| {
+        let time = *previous_time.read().unwrap();
+        assert!(round == 0 || (0..16).all(|_| read_time() > time), "round={round}");
     });
 }
 
