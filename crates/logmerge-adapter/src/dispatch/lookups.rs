@@ -179,6 +179,7 @@ impl MountState {
         name: &OsStr,
     ) -> Result<(AttributeReply, LookupGuards)> {
         let (directories, thread_id) = (&self.directories, caller.caller().id);
+        directories.finish_returned_retry(thread_id, (parent, name));
         let unhashed_directory = directories.locations.take_unhashed_directory(thread_id, parent, name);
         let cached_directory = directories.locations.find_revalidated_directory(parent, name);
         if let Some(directory) = unhashed_directory {
@@ -238,6 +239,11 @@ impl MountState {
         if revalidation != Revalidation::Fails {
             self.names.resolved_names.record_lookup(thread_id, (parent, name), result.as_ref().ok());
         }
+        directories.record_retry_lookup(
+            thread_id,
+            (parent, name),
+            result.as_ref().is_err_and(Error::is_not_found),
+        );
         let WalkEntry { attributes, pin, directory_use, answer } = result?;
         if needs_restart {
             return Err(directories.restart_call(thread_id, directory_use.map(|directory| directory.inode())));

@@ -3,7 +3,8 @@
 //! 1. A thread whose call may fail with `ESTALE` is marked. No directory has an attribute TTL meanwhile, so the retry starts with a
 //!    GETATTR, under no kernel lock.
 //! 2. That GETATTR waits for a retry lock. Every dentry is then current, and no other node can move one.
-//! 3. The lock is released when the call has opened, renamed or removed something, or `/proc` shows that it has returned.
+//! 3. The lock is released when the call has opened, renamed or removed something, when its thread continues to look up names after a
+//!    missing one, or when `/proc` shows that it has returned.
 //!
 //! See `journal/directory-moves.md`.
 
@@ -19,13 +20,21 @@ use tokio::time::{sleep, timeout};
 
 use super::KernelDirectories;
 use crate::names::directories::moved_directories::insert_transient;
-use crate::port::{POLL_INTERVAL, RequestId};
+use crate::port::{Location, POLL_INTERVAL, RequestId};
 use crate::sharded::Sharded;
 
 /// A rename waits for its move lock under kernel locks for `lease / LOCKED_WAIT_DIVISOR` at most.
 const LOCKED_WAIT_DIVISOR: u32 = 50;
 /// It stops earlier if a dentry move has run for this long.
 const MAX_DENTRY_MOVE_DELAY: Duration = Duration::from_millis(3);
+/// One call looks up a missing name at most twice, and once more for each dentry that a local change gives it meanwhile.
+const MAX_MISSING_NAME_LOOKUPS: u32 = 8;
+
+/// The name that the thread's last LOOKUP requests have not found.
+struct MissingName {
+    location: Location,
+    lookup_count: u32,
+}
 
 enum Phase {
     /// The thread's next call must let a dentry move take a kernel lock first.
@@ -35,7 +44,7 @@ enum Phase {
     /// The thread's next GETATTR may start a retry.
     Failed(Failure, Instant),
     /// Started by the given GETATTR. The lock is `None` after a timeout.
-    Retrying(RequestId, Option<MoveLock>),
+    Retrying(RequestId, Option<MoveLock>, Option<MissingName>),
 }
 
 #[derive(Clone)]
@@ -74,7 +83,36 @@ impl KernelDirectories {
     pub fn finish_move_retry(&self, thread_id: u32) -> Option<MoveLock> {
         let phase = self.move_retries.phases.lock_shard(thread_id).remove(&thread_id)?;
         self.ttls.resume_grants(thread_id);
-        if let Phase::Retrying(_, lock) = phase { lock } else { None }
+        if let Phase::Retrying(_, lock, _) = phase { lock } else { None }
+    }
+
+    /// Call it at the end of a LOOKUP. A missing name ends a call's last walk, so a lookup of another name belongs to a later call.
+    pub fn record_retry_lookup(
+        &self,
+        thread_id: u32,
+        (parent, name): (InodeNumber, &OsStr),
+        is_missing: bool,
+    ) {
+        if let Some(Phase::Retrying(_, _, missing_name)) =
+            self.move_retries.phases.lock_shard(thread_id).get_mut(&thread_id)
+        {
+            let lookup_count = missing_name.as_ref().map_or(0, |missing| missing.lookup_count) + 1;
+            *missing_name =
+                is_missing.then(|| MissingName { location: (parent, name.to_owned()), lookup_count });
+        }
+    }
+
+    /// Call it at the start of a LOOKUP. Ends the thread's retry if this request belongs to a later call.
+    pub fn finish_returned_retry(&self, thread_id: u32, (parent, name): (InodeNumber, &OsStr)) {
+        let has_returned = matches!(
+            self.move_retries.phases.lock_shard(thread_id).get(&thread_id),
+            Some(Phase::Retrying(_, Some(_), Some(MissingName { location, lookup_count })))
+                if (location.0, &*location.1) != (parent, name) || *lookup_count >= MAX_MISSING_NAME_LOOKUPS
+        );
+        if has_returned {
+            self.retries.finish_retry_of(thread_id, &create_restart_error());
+            self.finish_move_retry(thread_id);
+        }
     }
 
     /// Returns when a dentry move has run for `duration` while no local rename of a directory, which also blocks it, was unanswered.
@@ -97,12 +135,12 @@ impl KernelDirectories {
             let unfinished = probe.next().await;
             let mut phases = self.move_retries.phases.lock_shard(thread_id);
             match (phases.get_mut(&thread_id), unfinished) {
-                (Some(Phase::Retrying(id, _)), None) if *id == request_id => {
+                (Some(Phase::Retrying(id, ..)), None) if *id == request_id => {
                     self.retries.finish_retry_of(thread_id, &create_restart_error());
                     self.ttls.resume_grants(thread_id);
                     return drop(phases.remove(&thread_id));
                 }
-                (Some(Phase::Retrying(id, lock)), Some(())) if *id == request_id => {
+                (Some(Phase::Retrying(id, lock, _)), Some(())) if *id == request_id => {
                     if start_time.elapsed() >= duration {
                         tracing::warn!(
                             thread_id,
@@ -327,7 +365,7 @@ impl KernelDirectories {
             }
         };
         self.pin_retry_lookups(thread_id);
-        self.set_phase(thread_id, Phase::Retrying(request_id, lock));
+        self.set_phase(thread_id, Phase::Retrying(request_id, lock, None));
         tokio::spawn(self.clone().release_after_retry(thread_id, request_id, lease));
     }
 }
