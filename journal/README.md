@@ -104,8 +104,10 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [differing-settings](differing-settings.md) | Store each client's lease at its registration | Settings change in a rolling restart | Yes |
 | [format-version-2](format-version-2.md) | Commands only grow; a rotation replaces the authority | Version 1 opens whole; leaked credentials have a remedy | Yes |
 | [rolling-upgrades](rolling-upgrades.md) | Encode each value at the cluster's version, and raise that between two terms | Nodes of two versions work together; an addition is one attribute | Yes |
+| [fenced-clients-and-finalization](fenced-clients-and-finalization.md) | Replicate a record of each client process | A fenced mount blocks the finalization until it returns or is evicted | Yes |
 | [replayable-state](replayable-state.md) | Limits arrive in commands; an old log is replayed once, by its last build's rules | No upgrade changes an outcome; a digest detects a difference | Yes |
 | [local-cluster](local-cluster.md) | A loopback address per cluster, and locked pid files | `cluster up` restarts exactly what died | Yes |
+| [mount-options](mount-options.md) | Accept or refuse each standard option as NFS would | `noexec`, `remount` and automounts work; plocate skips the mounts | Yes |
 | [systemd](systemd.md) | Each mount runs in its own scope | A shutdown waits for the last commit | Yes |
 | [load-reporting](load-reporting.md) | Mounts count their requests and report at a rate that the leader sets; the leader remembers silent clients | `top` shows load by mount and uid; a cut-off mount shows in `status` | Yes |
 
