@@ -380,7 +380,7 @@ impl ClusterState {
             sequence = record.sequence,
             log_segment_ids = ?record.log_writes.iter().map(|write| write.segment_id.0).collect::<Vec<_>>(),
             released_block_count = record.released_blocks.len(),
-            is_seal,
+            is_seal = is_seal.then_some(true),
         );
     }
 }
