@@ -124,7 +124,10 @@ fn fenced_old_mount_blocks_the_finalization_and_exits_with_the_cause_if_it_was_e
         wait_until(|| count_nodes(&cluster, NEW) == NODES.len() + 2 && count_nodes(&cluster, OLD) == 1);
         cluster.assert_command_fails("upgrade finalize --evict-fenced", "mnt/0) supports only version");
 
+        cluster.run_script("touch mnt/0/file");
         cluster.send_signal("mount-0", Signal::STOP);
+        // A silent client is fenced sooner if another one waits for it.
+        cluster.run_script("touch mnt/1/file");
         wait_until(|| cluster.run_command("upgrade status").contains("(fenced)"));
         cluster.assert_command_fails("upgrade finalize", "may return with uncommitted changes");
         assert!(cluster.run_command("upgrade finalize --evict-fenced").contains("mnt/0) is evicted"));

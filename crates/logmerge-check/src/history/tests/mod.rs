@@ -357,7 +357,10 @@ fn unrecorded_change_explains_only_a_commit_that_waits_for_its_replay() {
         let mut records = create_records(&calls.map(Clone::clone));
         let Record::Start { has_unrecorded_changes, .. } = &mut records[0] else { unreachable!() };
         *has_unrecorded_changes = has_changes;
-        let violations = list_violations(&records, &create_events(fence_time.map(create_fence)), 0);
+        let create_rejoin =
+            |time| [create_fence(time), (time + 1, EventKind::Register { client_id: 4, name: "1".into() })];
+        let violations =
+            list_violations(&records, &create_events(fence_time.into_iter().flat_map(create_rejoin)), 0);
         assert_eq!(violations, vec![UnexpectedError; expected_count], "{has_changes} {fence_time:?}");
     }
 }
