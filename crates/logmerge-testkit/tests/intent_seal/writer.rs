@@ -53,6 +53,10 @@ impl Writer {
         assert_eq!(receiver.receive().await.unwrap(), ServerMessage::Ready);
         let (name, report) = (HOST.to_owned(), SessionReport::default());
         let open = ClientMessage::Open {
+            identity: logmerge_rpc::messages::ProcessIdentity {
+                previous_client_id: None,
+                max_version: logmerge_format::Version::LATEST,
+            },
             client_id: None,
             stream_number: 1,
             name,
