@@ -32,10 +32,21 @@ The stacks showed that `vfs_mkdir`, `may_o_create`, `may_delete_dentry` and `vfs
 
 They follow the call's last lookup, and get no TTL while a name is released. An unrecognized stack waits as before. Removals, replacements and racing renames had the same stall.
 
-## Not solved: repeated renames under lookups
+## Partly solved: repeated renames under lookups
 
 While threads on other nodes look up a directory's old and new names in a loop, its second or third rename takes up to 2.8 s. The base took 190 ms within one parent, and 892 ms between parents.
 
 The likely cause is a reader's retry lock. It lasts until `has_finished_walk` sees three ticks of CPU time or an idle thread, and a thread that mostly waits for replies reaches neither soon.
 With 2 ms of computation between the calls, no rename of 189 took over 0.5 s, against 9 stalls in 48 without. A sleep of 2 ms still left stalls, of up to 1.26 s, which were not traced.
 A lower limit was not tried: it could end the lock within a long walk, whose call would then fail with `ESTALE`.
+
+The lock now also ends when its thread looks up another name after a missing one, since a missing name ends a call's last walk. The same program ran for 10 s on three mounts, twice with each build in turn, with the dev profile and a load average of about 50:
+
+| Three renames in each round | Rounds before | After | Stalls before | After | Longest call before | After |
+|---|---|---|---|---|---|---|
+| Between parents, by one mount | 18, 12 | 94, 47 | 9, 10 | 0, 0 | 1,146 ms | 172 ms |
+| Between parents, by any mount | 22, 17 | 97, 44 | 11, 11 | 0, 2 | 1,253 ms | 1,252 ms |
+| Within a parent, by one mount | 108, 92 | 91, 69 | 0, 0 | 0, 0 | 104 ms | 122 ms |
+| Within a parent, by any mount | 38, 30 | 33, 20 | 0, 0 | 0, 2 | 475 ms | 1,253 ms |
+
+No call gave an old answer or an error. The remaining stalls last an eighth of a lease, which is a timeout; their cause was not traced. No test asserts the gain, since it is a wall time.
