@@ -109,7 +109,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [local-cluster](local-cluster.md) | A loopback address per cluster, and locked pid files | `cluster up` restarts exactly what died | Yes |
 | [mount-options](mount-options.md) | Accept or refuse each standard option as NFS would | `noexec`, `remount` and automounts work; plocate skips the mounts | Yes |
 | [systemd](systemd.md) | Each mount runs in its own scope | A shutdown waits for the last commit | Yes |
-| [load-reporting](load-reporting.md) | Mounts count their requests and report at a rate that the leader sets; the leader remembers silent clients | `top` shows load by mount and uid; a cut-off mount shows in `status` | Yes |
+| [load-reporting](load-reporting.md) | Mounts count their requests and report at a rate that the leader sets; the leader remembers silent clients | Load by mount and uid for 0.25 to 0.55% of a mount's CPU time; a cut-off mount shows in `status` | Yes |
 
 ## Checks and reviews
 

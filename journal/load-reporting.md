@@ -22,6 +22,26 @@ The first three options were rejected by arithmetic, and not built.
 The leader only stores a report. It sums them when `top` asks, on a blocking thread.
 `prometheus-client`'s histogram locks and searches for each observation, and has no bulk update. So requests increment plain buckets, which a task adds to an exported histogram each second.
 
+### Cost
+
+A release build with frame pointers, on a shared 32-core host. `perf record -g` sampled one mount process for 8 s, once for each workload. A sample counts if any of its frames, inlined ones included,
+is in the code that counts or reports. That leaves out the socket I/O of one report every 2 s, and a few instructions in the request function.
+
+| Workload | Requests/s | Samples | Share of the mount's CPU time |
+|---|---|---|---|
+| `private`, 1 thread | 17,800 | 22,379 | 0.25% |
+| `private`, 4 threads | 15,200 | 47,442 | 0.55% |
+| `listxattr` in a loop | 25,900 | 22,016 | 0.25% |
+
+The leader was timed in the simulated cluster, with a development build, 4,000 registered clients and 500 uids. The times include the sender's work, and no system call. Ranges are of three runs.
+
+| Uids in each report | Its size | Each report | One summary for `top` |
+|---|---|---|---|
+| 2 | 163 B | 6.3 to 7.4 µs | 7.4 to 7.6 ms |
+| 16 | 1,031 B | 15 to 16 µs | 23 to 24 ms |
+
+At 400 reports a second that is at most 0.6% of one core, and a running `top` adds up to 1.2%.
+
 ## Silent clients
 
 The first plan was to list the registered clients whose leases have expired. That misses the worst case: a mount that another node waits for is fenced after 11 s, which unregisters it.
