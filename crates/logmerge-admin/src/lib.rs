@@ -1,6 +1,7 @@
 //! Administrative requests to the leader.
 
 mod diagnosis;
+mod quotas;
 mod recovery;
 mod stop_check;
 mod upgrade;

@@ -4,13 +4,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use logmerge_format::{InodeNumber, Key, KeyRange};
-use logmerge_rpc::messages::{Credit, LockMode, ShardId, Ticket, View};
+use logmerge_format::{InodeNumber, Key, KeyRange, QuotaId};
+use logmerge_rpc::messages::{Credit, LockMode, QuotaAmount, ShardId, Ticket, View};
 use logmerge_runtime::{HashMap, HashSet};
 use smallvec::SmallVec;
 
 use crate::items::Change;
 use crate::keys::is_permitted;
+use crate::quotas::QuotaCost;
 
 /// Requests without progress after which an operation pins its parts.
 const MAX_UNPINNED_LOSSES: u32 = 2;
@@ -74,6 +75,7 @@ pub(crate) struct OperationContext {
     pub grant_count: usize,
     /// The credit that a revocation leaves to the operation.
     pub reserved_credit: Credit,
+    pub reserved_quota: QuotaCost,
     pub unlocked_times: HashMap<InodeNumber, UnlockedTime>,
     /// One of `unlocked_times` may omit other clients' uncommitted changes.
     pub has_inexact_time: bool,
@@ -162,6 +164,11 @@ impl BlockedOperations {
 
     pub fn iter_reserved_credit(&self) -> impl Iterator<Item = Credit> {
         self.0.values().map(|context| context.reserved_credit)
+    }
+
+    pub fn iter_reserved_quota(&self, id: QuotaId) -> impl Iterator<Item = QuotaAmount> {
+        let reservations = self.0.values().flat_map(|context| &context.reserved_quota);
+        reservations.filter(move |(reserved_id, _)| *reserved_id == id).map(|(_, amount)| *amount)
     }
 
     pub fn clear_reserved_credit(&mut self) {

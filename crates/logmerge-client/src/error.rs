@@ -1,6 +1,6 @@
 //! Errors, classified by what the caller does next.
 
-use logmerge_format::{BlockError, FormatError, Key};
+use logmerge_format::{BlockError, FormatError, Key, QuotaId};
 use logmerge_rpc::RpcError;
 
 /// The operation needs something that is not cached. Propagate it: [`Client::run`](crate::Client::run) ignores
@@ -16,6 +16,8 @@ pub enum ClientError {
     BacklogFull,
     #[error("no space left in the file system")]
     NoSpace,
+    #[error("disk quota exceeded ({0})")]
+    QuotaExceeded(QuotaId),
     #[error("the client holds too many file locks (limit={})", crate::advisory::MAX_ADVISORY_LOCKS)]
     TooManyLocks,
     /// The client was fenced before the changes were committed. It rejoins by itself.

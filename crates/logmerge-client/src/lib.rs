@@ -38,6 +38,7 @@ mod metrics;
 mod operation_log;
 mod operations;
 mod prefetch;
+mod quotas;
 mod reader;
 mod replay;
 mod session;

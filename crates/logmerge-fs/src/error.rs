@@ -3,7 +3,7 @@
 use std::{fmt, io};
 
 use logmerge_client::{Blocked, ClientError};
-use logmerge_format::{FormatError, InodeNumber};
+use logmerge_format::{FormatError, InodeNumber, QuotaId};
 
 /// The result of a file system operation.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -17,6 +17,8 @@ pub enum ErrorKind {
     /// The merge backlog is at its hard limit. Nothing has changed; retry later. A call that has
     /// already had an effect, such as a write of several parts, waits instead.
     BacklogFull,
+    /// The call would exceed a limit of this user, group or project. Its errno is `EDQUOT`.
+    QuotaExceeded(QuotaId),
     /// A fence discarded a change or an advisory lock. Reopen the file, [resume](crate::FileSystem::resume) and
     /// repeat the work.
     Fenced,
@@ -80,6 +82,7 @@ impl Error {
             ErrorKind::Posix(errno) => errno,
             ErrorKind::BacklogFull | ErrorKind::UnexpectedSize => libc::EAGAIN,
             ErrorKind::Fenced | ErrorKind::Corruption | ErrorKind::Refused | ErrorKind::Blocked => libc::EIO,
+            ErrorKind::QuotaExceeded(_) => libc::EDQUOT,
             ErrorKind::Closed => libc::ENOTCONN,
             ErrorKind::DirectoryMoved => libc::EBUSY,
         }
@@ -125,6 +128,7 @@ impl From<ClientError> for Error {
         let kind = match error {
             ClientError::BacklogFull => ErrorKind::BacklogFull,
             ClientError::NoSpace => ErrorKind::Posix(libc::ENOSPC),
+            ClientError::QuotaExceeded(id) => ErrorKind::QuotaExceeded(id),
             ClientError::IncompleteDowngrade => ErrorKind::Posix(libc::EIO),
             ClientError::TooManyLocks => ErrorKind::Posix(libc::ENOLCK),
             ClientError::Fenced => ErrorKind::Fenced,

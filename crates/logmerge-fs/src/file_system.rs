@@ -68,6 +68,8 @@ pub struct Usage {
     pub space: SpaceStatus,
     /// An estimate: half of the merged items. An empty file has two, and each chunk or xattr adds one.
     pub inode_count: u64,
+    /// Of a project, in which case `inode_count` is exact.
+    pub inode_limit: Option<u64>,
 }
 
 /// The state that a mount's kernel keeps outside the library.
@@ -137,7 +139,7 @@ pub(crate) struct Shared {
     pub page_writers: PageWriters,
     pub surviving_pages: SurvivingPages,
     kernel: Mutex<Option<Weak<dyn Kernel>>>,
-    server_client: OnceLock<ServerClient>,
+    pub server_client: OnceLock<ServerClient>,
 }
 
 impl FileSystem {
@@ -307,12 +309,12 @@ impl FileSystem {
 
     /// `statfs`.
     pub async fn get_usage(&self) -> Result<Usage> {
-        let transport = self.shared.client.transport();
-        let server_client = self.shared.server_client.get_or_init(|| ServerClient::new(transport.clone()));
-        match server_client.call(ServerRequest::GetStatus).await {
-            Ok(ServerResponse::Status(status)) => {
-                Ok(Usage { space: status.space, inode_count: status.main_tree.items.div_ceil(2).max(1) })
-            }
+        match self.get_server_client().call(ServerRequest::GetStatus).await {
+            Ok(ServerResponse::Status(status)) => Ok(Usage {
+                space: status.space,
+                inode_count: status.main_tree.items.div_ceil(2).max(1),
+                inode_limit: None,
+            }),
             response => Err(Error::new(libc::EIO, format!("get status failed (response={response:?})"))),
         }
     }
@@ -344,7 +346,13 @@ impl FileSystem {
             operation.set_uid(self.caller.uid);
             Ok((body(operation)?, operation.get_transaction()))
         };
+        let orphan_count = self.shared.orphans.count_tracked_deletions();
         let mut result = self.run(&mut checked_body).await;
+        if result.as_ref().is_err_and(|error| error.errno() == libc::EDQUOT)
+            && Box::pin(self.reclaim_closed_orphans(orphan_count)).await
+        {
+            result = Box::pin(self.run(&mut checked_body)).await;
+        }
         // As in `retry_after_closes`, whose closure cannot borrow `body` mutably.
         if result.as_ref().is_err_and(|error| error.kind() == ErrorKind::Fenced) {
             Box::pin(self.wait_for_lost_lock_closes()).await;

@@ -46,6 +46,7 @@ mod pins;
 mod project_rules;
 mod project_walk;
 mod projects;
+mod quotas;
 mod refusals;
 mod remove;
 mod rename;
@@ -67,7 +68,9 @@ pub use logmerge_client::{
     CachedAnswer, ExternalCache, InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock,
     run_in_background,
 };
-pub use logmerge_format::{CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, ProjectId, Sequence, Timestamp};
+pub use logmerge_format::{
+    CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, ProjectId, QuotaId, Sequence, Timestamp,
+};
 pub use logmerge_rpc::messages::{
     ClientRegistration, LATENCY_BUCKET_COUNT, LoadCounts, LoadReport, MAX_REPORTED_UIDS, Outage,
     RaftPosition, Refusal, RefusalReason, SpaceStatus,

@@ -6,6 +6,7 @@
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use logmerge_client::{Client, LockMode, Operation, run_in_background};
 use logmerge_format::{InodeNumber, InodeValue, KeyKind, KeyRange};
@@ -170,6 +171,7 @@ pub(crate) async fn sweep_orphans(client: &Client, permit: Option<SweepPermit>) 
 /// The orphans that this client made while it had them open. A task deletes each after its last close.
 pub(crate) struct Orphans {
     tracked: Arc<RwLock<HashSet<InodeNumber>>>,
+    deletion_count: Arc<AtomicU64>,
     queue: mpsc::Sender<InodeNumber>,
     _task: AbortOnDropHandle<()>,
 }
@@ -178,15 +180,21 @@ impl Orphans {
     pub fn start(client: Client) -> Self {
         let tracked = Arc::new(RwLock::new(HashSet::default()));
         let (queue, mut receiver) = mpsc::channel(MAX_QUEUED_ORPHANS);
-        let task_tracked = tracked.clone();
+        let deletion_count = Arc::new(AtomicU64::new(0));
+        let (task_tracked, task_deletion_count) = (tracked.clone(), deletion_count.clone());
         let task = tokio::spawn(async move {
             while let Some(inode) = receiver.recv().await {
                 if run_in_background(reclaim_or_postpone(&client, inode)).await == Cleanup::None {
+                    task_deletion_count.fetch_add(1, Ordering::Relaxed);
                     task_tracked.write().remove(&inode);
                 }
             }
         });
-        Self { tracked, queue, _task: AbortOnDropHandle::new(task) }
+        Self { tracked, deletion_count, queue, _task: AbortOnDropHandle::new(task) }
+    }
+
+    pub fn count_tracked_deletions(&self) -> u64 {
+        self.deletion_count.load(Ordering::Relaxed)
     }
 
     pub fn track_inode(&self, inode: InodeNumber) {
@@ -215,6 +223,23 @@ impl Orphans {
 }
 
 impl FileSystem {
+    /// Deletes this client's orphans that are closed by now, which frees their quota. Returns whether it has deleted any since
+    /// [`Orphans::count_tracked_deletions`] returned `earlier_count`.
+    pub(crate) async fn reclaim_closed_orphans(&self, earlier_count: u64) -> bool {
+        let (orphans, client) = (&self.shared.orphans, &self.shared.client);
+        let tracked = Vec::from_iter(orphans.tracked.read().iter().copied());
+        if let Some(kernel) = self.shared.get_kernel().filter(|_| !tracked.is_empty()) {
+            kernel.deliver_closes(true).await;
+        }
+        let mut has_deleted = false;
+        for inode in tracked {
+            if self.run(|operation| Ok(operation.is_open_here(inode))).await == Ok(false) {
+                has_deleted |= reclaim_or_postpone(client, inode).await == Cleanup::None;
+            }
+        }
+        has_deleted || orphans.count_tracked_deletions() > earlier_count
+    }
+
     pub(crate) async fn finish_cleanup(&self, mut cleanup: Cleanup) {
         if let Cleanup::MoreChunks(inode) = cleanup {
             cleanup = reclaim_or_postpone(&self.shared.client, inode).await;

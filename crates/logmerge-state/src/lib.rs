@@ -20,6 +20,7 @@ mod limits;
 mod lock_history;
 mod log_index;
 mod placement;
+mod quotas;
 mod recovery;
 mod round;
 mod shard_map;
@@ -58,6 +59,7 @@ pub use self::log_index::IndexJob;
 use self::placement::{FailureDomains, MIN_GROUP_COUNT, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
 pub use self::placement::{PlacementPlanner, ReconciledEpochs};
+pub use self::quotas::{Quota, QuotaCommand, Quotas};
 pub use self::round::{
     InputCount, MergeCommand, MergeOutput, RoundState, SpliceRecord, WorkTotals, format_node,
 };
@@ -178,6 +180,9 @@ pub enum Command {
     Usage(UsageCommand),
     #[serde(with = "VariantSince::<5>")]
     Intent(IntentCommand),
+    /// Output: `Done`.
+    #[serde(with = "VariantSince::<5>")]
+    Quota(QuotaCommand),
 }
 
 impl Command {
@@ -249,6 +254,8 @@ pub struct ClusterState {
     usage: usage::UsageTable,
     #[serde(with = "FieldSince::<5>")]
     intents: intents::IntentLogs,
+    #[serde(with = "FieldSince::<5>")]
+    pub quotas: Quotas,
 }
 
 impl StateMachine for ClusterState {
@@ -405,6 +412,7 @@ impl ClusterState {
             Command::SetWitnessSets(sets) => self.set_witness_sets(sets)?,
             Command::SetServerAddresses(addresses) => self.server_addresses = Arc::new(addresses),
             Command::Usage(command) => self.apply_usage_command(command)?,
+            Command::Quota(command) => self.apply_quota_command(command)?,
             Command::FinishBlockVerification => self.needs_block_verification = false,
         }
         Ok(Output::Done)

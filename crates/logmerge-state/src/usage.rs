@@ -44,6 +44,12 @@ impl UsageTotals {
         self.owners.iter().chain(&self.projects).map(|(id, usage)| (*id, *usage))
     }
 
+    /// Ascending.
+    pub fn iter_ids(&self, start: std::ops::Bound<QuotaId>) -> impl Iterator<Item = QuotaId> {
+        let range = (start, std::ops::Bound::Unbounded);
+        self.owners.range(range).chain(self.projects.range(range)).map(|(id, _)| *id)
+    }
+
     pub fn has_overflowed(&self) -> bool {
         self.has_overflowed
     }
@@ -230,6 +236,7 @@ impl ClusterState {
             UsageCommand::RemoveProject(project_id) => {
                 if let Some(project) = table.projects.remove(&project_id) {
                     table.project_ids.remove(&project.directory);
+                    self.quotas.remove_limit(QuotaId::Project(project_id));
                 }
             }
         }

@@ -87,8 +87,8 @@ impl Context {
     }
 
     /// Runs a STATFS.
-    pub async fn report_usage(&self) -> Result<Usage> {
-        let usage = self.get_usage().await;
+    pub async fn report_usage(&self, inode: InodeNumber) -> Result<Usage> {
+        let usage = self.get_usage(inode).await;
         self.pause_events_for_unmount(self.thread_id()).await;
         usage
     }

@@ -13,11 +13,11 @@ const UMOUNT_TIMEOUT: Duration = Duration::from_secs(3);
 
 impl Context {
     /// Handles a STATFS. That of `umount` has a timeout, and the program ignores the error.
-    pub(super) async fn get_usage(&self) -> Result<Usage> {
+    pub(super) async fn get_usage(&self, inode: InodeNumber) -> Result<Usage> {
         if !self.port.is_umount_program(self.thread_id()) {
-            return self.caller.get_usage().await;
+            return self.caller.get_usage_at(inode).await;
         }
-        let usage = timeout(UMOUNT_TIMEOUT, Box::pin(self.caller.get_usage())).await;
+        let usage = timeout(UMOUNT_TIMEOUT, Box::pin(self.caller.get_usage_at(inode))).await;
         usage.map_err(|_| {
             Error::new(libc::EIO, format!("get status timed out (timeout={UMOUNT_TIMEOUT:?})"))
         })?

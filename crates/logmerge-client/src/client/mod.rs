@@ -77,6 +77,11 @@ impl Client {
         })
     }
 
+    /// Whether any id is known to have a limit.
+    pub fn has_quotas(&self) -> bool {
+        self.shared.state.read().quotas.has_limits()
+    }
+
     /// The latest file time that this client has issued or seen.
     pub fn get_latest_time(&self) -> logmerge_format::HybridTime {
         self.shared.state.read().process.hybrid_clock.get_latest_time()

@@ -14,6 +14,8 @@ use crate::state::Lifecycle;
 pub(super) struct FenceRecovery {
     /// Until it has finished, which can take several registrations.
     replay: Option<Replay>,
+    /// The id under which its operations ran first.
+    fenced_id: Option<logmerge_format::ClientId>,
     announcements: JoinSet<()>,
 }
 
@@ -25,6 +27,7 @@ impl FenceRecovery {
         state.confirm_applied_records(record.get_last_applied_transaction().unwrap_or(0));
         state.confirm_published_intents(record.get_last_intent_number().unwrap_or(0));
         let items = state.reset_registration();
+        self.fenced_id = self.fenced_id.or(client_id);
         let replay = match &mut self.replay {
             Some(replay) => {
                 replay.rewind(&items);
@@ -60,6 +63,9 @@ impl FenceRecovery {
             && let Ok(changes) = Box::pin(replay.run(shared)).await
         {
             self.replay = None;
+            if let Some(fenced_id) = self.fenced_id.take() {
+                shared.state.lock().release_fenced_quota_credit(fenced_id);
+            }
             while self.announcements.try_join_next().is_some() {}
             self.announcements.spawn(changes.announce_changes(shared.clone()));
         }

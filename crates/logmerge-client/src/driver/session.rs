@@ -276,6 +276,7 @@ async fn run_stream(
                 if is_open {
                     let mut state = shared.state.lock();
                     state.maintain_credit();
+                    state.return_idle_quota_credit();
                     state.release_idle_locks();
                     state.retire_idle_intent_segments();
                     state.get_use_protocol().maintain_uses();

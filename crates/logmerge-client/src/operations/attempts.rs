@@ -1,9 +1,11 @@
 //! One call of an operation's closure, as both ways to run it see it.
 
+use logmerge_format::QuotaId;
 use logmerge_rpc::messages::{Credit, CreditKind};
 
 use super::access::StateAccess;
 use super::{Misses, Operation};
+use crate::quotas::QuotaCost;
 
 /// Calls the operation's closure, and returns whether it succeeded.
 pub(crate) type Body<'a> = dyn FnMut(&mut Operation<'_>) -> bool + 'a;
@@ -16,6 +18,8 @@ pub(crate) enum Blocker {
     FullTransaction,
     /// The kind that is short, and the whole cost.
     Credit(CreditKind, Credit),
+    /// The id that lacks credit, and the whole cost.
+    Quota(QuotaId, QuotaCost),
 }
 
 impl Operation<'_> {
@@ -46,7 +50,7 @@ impl Operation<'_> {
                     return Err(Blocker::Credit(kind, cost));
                 }
             }
-            if !self.reserve_cost(cost) {
+            if !self.reserve_cost_and_quota(cost)? {
                 return Err(Blocker::SharedState);
             }
             self.apply_effects(cost, time);

@@ -7,6 +7,7 @@ pub(crate) mod chunks;
 mod effects;
 pub(crate) mod loader;
 mod parallel_attempt;
+mod quotas;
 mod recording;
 pub(crate) mod runner;
 mod sibling_readahead;
@@ -86,6 +87,7 @@ pub struct Operation<'a> {
     pub(crate) has_grown_cache: bool,
     time: Option<HybridTime>,
     uses_delete_credit: bool,
+    is_exempt_from_quota: bool,
 }
 
 fn assert_plain_key(key: &Key) {
@@ -315,6 +317,7 @@ impl<'a> Operation<'a> {
             has_grown_cache: false,
             time: None,
             uses_delete_credit: false,
+            is_exempt_from_quota: false,
         }
     }
 

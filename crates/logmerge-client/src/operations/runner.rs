@@ -8,7 +8,7 @@
 //!   is sent under its first ticket before the pins end. From then on the oldest operation loses nothing that it is granted.
 //!   An operation also keeps the credit that it has waited for while it obtains its locks again.
 
-use logmerge_format::BlockError;
+use logmerge_format::{BlockError, QuotaId};
 use logmerge_rpc::messages::{CreditKind, CreditRefusal, LockMode};
 use tokio::sync::futures::Notified;
 use tokio::sync::oneshot;
@@ -38,6 +38,7 @@ pub(crate) enum Wait<'a> {
     StateChange(Notified<'a>),
     Grant(oneshot::Receiver<()>),
     Credit(oneshot::Receiver<CreditRefusal>),
+    Quota(oneshot::Receiver<QuotaId>),
     /// Without an id if the operation has no context.
     Loads(Option<OperationId>, Vec<Load>),
 }
@@ -173,6 +174,11 @@ impl<'a> Runner<'a> {
                 }
                 return state.wait_for_credit(kind, cost[kind as usize]).map(Wait::Credit);
             }
+            Blocker::Quota(id, cost) => {
+                let required = cost.iter().find(|(charged_id, _)| *charged_id == id)?.1;
+                context.reserved_quota = cost;
+                return Some(Wait::Quota(state.wait_for_quota(id, required)));
+            }
             Blocker::Misses(misses) => misses,
         };
         if let Some(allocated_count) = misses.exhausted_inode_count {
@@ -238,6 +244,7 @@ impl<'a> Runner<'a> {
                 }
                 _ => {}
             },
+            Wait::Quota(refusal) => refusal.await.map_or(Ok(()), |id| Err(ClientError::QuotaExceeded(id)))?,
             Wait::Loads(operation_id, loads) => match self.wait_for_loads(operation_id, loads).await {
                 Err(ClientError::Read(error)) => {
                     if !self.read_retries.is_stale_view(&error) {

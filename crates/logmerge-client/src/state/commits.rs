@@ -83,6 +83,7 @@ impl State {
             assert!(contents.released_blocks.is_empty(), "blocks released without a change");
             self.retain_answers(&contents.log);
             contents.handle.set_outcome(Some(self.process.last_commit_sequence()));
+            self.finish_quota_transactions(1);
             self.answer_revocations();
             return None;
         }
@@ -127,6 +128,7 @@ impl State {
     /// Call it when the items of `transactions`, which wrote the data blocks `extents`, have been cached.
     pub fn finish_commit(&mut self, transactions: &[Arc<FrozenTransaction>], extents: &[(Key, DataBlock)]) {
         self.items.finish_commit(transactions.len(), extents);
+        self.finish_quota_transactions(transactions.len());
         transactions.iter().for_each(|transaction| self.retain_answers(&transaction.contents.log));
         self.retire_idle_log();
         let tick = self.advance_tick();

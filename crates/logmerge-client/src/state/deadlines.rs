@@ -56,7 +56,8 @@ impl State {
             .map(|oldest| oldest.received_time);
         // For the leader, an early release answers its revocation only when a record applies, and the first may be refused.
         let release_time = self.locks.early_releases().get_oldest_time();
-        let credit_time = commit_start_time.filter(|_| self.credit.is_revoked());
+        let credit_time =
+            commit_start_time.filter(|_| self.credit.is_revoked() || self.quotas.has_revocation());
         let awaits_slow_commit = [revocation_time, release_time, credit_time]
             .into_iter()
             .flatten()

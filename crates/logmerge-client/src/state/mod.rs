@@ -12,6 +12,7 @@ mod lease;
 mod lock;
 mod operation_log;
 mod process;
+mod quotas;
 mod releases;
 mod revocations;
 mod session;
@@ -43,6 +44,7 @@ use crate::items::Items;
 use crate::locks::{LockView, Locks, RevocationDelays, WriterProbes};
 use crate::metrics::ClientMetrics;
 use crate::prefetch::{LockPredictor, create_predictor};
+use crate::quotas::QuotaAccounts;
 use crate::session::Session;
 use crate::shards::Shards;
 
@@ -61,6 +63,7 @@ pub(crate) struct State {
     pub writer_probes: WriterProbes,
     pub items: Items,
     pub credit: CreditAccount,
+    pub quotas: QuotaAccounts,
     pub free_inodes: FreeInodes,
 
     pub advisory: AdvisoryLocks,
@@ -103,6 +106,7 @@ impl State {
             inode_uses: InodeUses::default(),
             writer_probes: WriterProbes::default(),
             credit: CreditAccount::default(),
+            quotas: QuotaAccounts::default(),
             free_inodes: FreeInodes::default(),
 
             advisory: AdvisoryLocks::default(),

@@ -18,6 +18,7 @@ impl State {
     pub fn open_stream(&mut self, sender: Sender<ClientMessage>, name: String) {
         self.metrics.streams.inc();
         self.session.open_stream(sender);
+        self.quotas.cancel_exchanges();
         let report = SessionReport {
             first_pending_transaction: self
                 .commits
@@ -146,6 +147,7 @@ impl State {
                 self.commits.record_finalized_trees(last_tree_id);
             }
             ServerMessage::Credit { kind, result } => self.credit.apply_reply(kind, result),
+            ServerMessage::Quota(message) => self.apply_quota_message(message),
             ServerMessage::RevokeCredit => self.return_all_credit(),
             ServerMessage::SweepOrphans(permit) => {
                 self.process.sweep_permit = Some(permit);

@@ -511,18 +511,15 @@ impl Filesystem for RequestHandler {
         });
     }
 
-    fn statfs(&self, request: &Request, _: INodeNo, reply: ReplyStatfs) {
+    fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
+        let inode = self.to_inode(inode);
         let timeout = self.state.file_system.environment().settings.lease / 4;
         if self.port.threads.barrier.block_thread(request.pid(), timeout) {
             return reply.error(Errno::EAGAIN);
         }
-        self.respond(
-            Ordinary,
-            request,
-            reply,
-            send_usage,
-            |context| async move { context.report_usage().await },
-        );
+        self.respond(Ordinary, request, reply, send_usage, |context| async move {
+            context.report_usage(inode).await
+        });
     }
 
     fn setxattr(

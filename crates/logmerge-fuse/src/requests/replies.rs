@@ -102,17 +102,18 @@ pub fn send_direct_read(reply: ReplyData, slices: Option<Vec<Bytes>>) {
     }
 }
 
-/// There is no inode table, so the free inodes are the empty files that fit in the available space.
-pub fn send_usage(reply: ReplyStatfs, Usage { space, inode_count }: Usage) {
+/// There is no inode table, so without a limit the free inodes are the empty files that fit in the available space.
+pub fn send_usage(reply: ReplyStatfs, Usage { space, inode_count, inode_limit }: Usage) {
     let free_bytes = space.capacity_bytes.saturating_sub(space.used_bytes);
     let [total, free, available] =
         [space.capacity_bytes, free_bytes, space.available_bytes].map(|bytes| bytes / u64::from(PAGE_BYTES));
-    let free_inode_count = space.available_bytes / NEW_INODE_BYTES;
+    let free_inode_count = inode_limit
+        .map_or(space.available_bytes / NEW_INODE_BYTES, |limit| limit.saturating_sub(inode_count));
     reply.statfs(
         total,
         free,
         available,
-        inode_count + free_inode_count,
+        inode_limit.unwrap_or(inode_count + free_inode_count),
         free_inode_count,
         PAGE_BYTES,
         MAX_NAME_BYTES as u32,

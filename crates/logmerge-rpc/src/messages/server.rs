@@ -115,6 +115,8 @@ pub enum ServerRequest {
     /// Administrators. Answered by `Load`.
     #[serde(with = "VariantSince::<5>")]
     GetLoad(LoadQuery),
+    #[serde(with = "VariantSince::<5>")]
+    Quota(super::QuotaRequest),
 }
 
 /// Identifies a client even to a cluster that has been restored since, and has issued its id again.
@@ -183,6 +185,8 @@ pub enum ServerResponse {
     LoadAccepted(std::time::Duration),
     #[serde(with = "VariantSince::<5>")]
     Load(Box<LoadSummary>),
+    #[serde(with = "VariantSince::<5>")]
+    Quotas(Vec<super::QuotaStatus>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

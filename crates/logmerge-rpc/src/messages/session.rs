@@ -141,6 +141,8 @@ pub enum ClientMessage {
     },
     #[serde(with = "VariantSince::<5>")]
     Intent(ClientIntentMessage),
+    #[serde(with = "VariantSince::<5>")]
+    Quota(ClientQuotaMessage),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -221,9 +223,13 @@ pub enum ServerMessage {
     },
     #[serde(with = "VariantSince::<5>")]
     Intent(ServerIntentMessage),
+    #[serde(with = "VariantSince::<5>")]
+    Quota(ServerQuotaMessage),
 }
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));
+impl_from_variant!(ClientMessage::Quota(ClientQuotaMessage));
+impl_from_variant!(ServerMessage::Quota(ServerQuotaMessage));
 impl_from_variant!(ServerMessage::Advisory(ServerAdvisoryMessage));
 impl_from_variant!(ClientMessage::Intent(ClientIntentMessage));
 impl_from_variant!(ServerMessage::Intent(ServerIntentMessage));

@@ -10,6 +10,7 @@ mod host_state_reader;
 mod indexer;
 mod leader;
 mod limits;
+mod quota_status;
 mod relay;
 mod repair;
 mod requests;

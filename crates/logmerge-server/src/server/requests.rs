@@ -6,11 +6,14 @@
 use logmerge_format::StoreId;
 use logmerge_raft::{NotLeader, ReplicaError};
 use logmerge_rpc::Role;
-use logmerge_rpc::messages::{NodeKind, ServerError, ServerRequest, ServerResponse, WitnessRecord};
-use logmerge_state::{ClusterState, Command, MergeCommand, Output, StoreSpec};
+use logmerge_rpc::messages::{
+    NodeKind, QuotaRequest, ServerError, ServerRequest, ServerResponse, WitnessRecord,
+};
+use logmerge_state::{ClusterState, Command, MergeCommand, Output, QuotaCommand, StoreSpec};
 
 use super::digests::wait_for_digest;
 use super::limits::update_limits;
+use super::quota_status::{get_quota_status, list_quotas};
 use super::slow_leader::measure_quorum_round_trip;
 use super::store_probe::probe_stores;
 use super::{Leader, Node};
@@ -39,9 +42,10 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
             NodeKind::Worker => &[Role::Worker],
             NodeKind::Client => &[Role::Client, Role::Admin],
         },
-        ReportClientExit(_) => &[Role::Client, Role::Admin],
         ReportLoad(_) => &[Role::Client, Role::Admin],
         GetLoad(_) => &[Role::Admin],
+        ReportClientExit(_) | Quota(QuotaRequest::Get(_)) => &[Role::Client, Role::Admin],
+        Quota(_) => &[Role::Admin],
         GetUpgradeStatus | FinalizeUpgrade(_) => &[Role::Admin],
         SetMergePaused(_)
         | Finalize
@@ -313,6 +317,17 @@ impl Leader {
             ServerRequest::GetLoad(query) => ServerResponse::Load(Box::new(
                 self.summarize_load(self.read_confirmed_state().await?, query).await,
             )),
+            ServerRequest::Quota(QuotaRequest::Get(id)) => {
+                ServerResponse::Quotas(vec![get_quota_status(&self.read_confirmed_state().await?, id)])
+            }
+            ServerRequest::Quota(QuotaRequest::List { after_id }) => {
+                ServerResponse::Quotas(list_quotas(&self.read_confirmed_state().await?, after_id))
+            }
+            ServerRequest::Quota(QuotaRequest::ChangeLimit { id, change }) => {
+                self.propose_command(Command::Quota(QuotaCommand::ChangeLimit { id, change })).await?;
+                self.sessions.announce_limit(id).await.map_err(convert_not_leader)?;
+                ServerResponse::Done
+            }
             ServerRequest::GetUpgradeStatus => {
                 ServerResponse::UpgradeStatus(self.build_upgrade_status(&self.read_confirmed_state().await?))
             }

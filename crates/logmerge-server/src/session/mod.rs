@@ -3,6 +3,7 @@
 mod admission;
 mod intents;
 mod lease;
+mod quotas;
 pub(crate) mod receive_progress;
 mod reference_clock;
 mod relay_policy;
@@ -38,6 +39,7 @@ use tokio_util::task::AbortOnDropHandle;
 use self::admission::ClusterLoad;
 pub(crate) use self::admission::{compute_available_bytes, compute_cut_limit, compute_merge_reserve};
 use self::lease::{Lease, SharedLease};
+use self::quotas::QuotaEvent;
 use self::relay_policy::RelayPolicy;
 use self::soft_state::SoftState;
 use crate::server::{ServerContext, Witnesses};
@@ -165,6 +167,7 @@ impl Context {
     /// Fences a client that no longer uses its lease, without waiting for its end.
     async fn fence_stopped_client(self: &Arc<Self>, client_id: ClientId) -> Result<(), NotLeader> {
         self.get_lease(client_id).inspect(|lease| lease.lock().mark_fence_proposed());
+        self.state.lock().queue_quota_event(QuotaEvent::ClientStopped(client_id));
         run_detached(self, |context| async move {
             let removal = context.leadership.propose(Command::RemoveProcess(client_id));
             futures::try_join!(removal, context.fence_client(client_id)).map(drop)
@@ -286,8 +289,9 @@ impl SessionService {
         let registered: BTreeMap<_, _> = leadership.read(|state| state.get_client_leases().collect());
         let now = environment.clock.get_monotonic_time();
         let permit = SweepPermit { leader_nonce: environment.random.generate_u64(), fence_count: 0 };
-        let mut state =
-            SoftState::new(&environment.settings, registered.keys().copied().collect(), permit, now);
+        let (quota_sender, quota_events) = tokio::sync::mpsc::unbounded_channel();
+        let registered_ids = registered.keys().copied().collect();
+        let mut state = SoftState::new(&environment.settings, registered_ids, permit, quota_sender, now);
         state.set_lock_history(leadership.read(|state| state.lock_history.clone()));
         let context = Arc::new(Context {
             state: Mutex::new(state),
@@ -321,12 +325,13 @@ impl SessionService {
                 lease.lock().stop_renewals();
             }
         }
-        let timer_context = context.clone();
+        let (timer_context, quota_table) = (context.clone(), context.create_quota_table());
         let timers = tokio::spawn(async move {
             let Context { relay_policy, environment, .. } = &*timer_context;
             futures::join!(
                 timer_context.run_timers(merge_request),
                 timer_context.maintain_lock_history(),
+                timer_context.serve_quota_events(quota_table, quota_events),
                 relay_policy.measure_rate(&environment.settings)
             );
         });

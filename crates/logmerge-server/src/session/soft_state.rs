@@ -18,6 +18,7 @@ use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::lease::{SILENT_LEASE_LIMIT, SharedLease};
+use super::quotas::QuotaEvent;
 use super::store_partitions::StorePartitions;
 use super::sweeps::SweepSchedule;
 use crate::locks::{AdvisoryRequest, AdvisoryTable, Successor};
@@ -125,6 +126,10 @@ pub(super) struct SoftState {
     /// When a placement group was last unwritable.
     store_outage_time: Duration,
     pub sweeps: SweepSchedule,
+    /// Bounded by the clients' unanswered requests and their credit.
+    quota_events: mpsc::UnboundedSender<QuotaEvent>,
+    /// The start of each client's oldest unanswered revocation of quota credit.
+    pub quota_revocation_times: BTreeMap<ClientId, Duration>,
 }
 
 impl SoftState {
@@ -133,6 +138,7 @@ impl SoftState {
         settings: &Settings,
         registered: BTreeSet<ClientId>,
         first_permit: SweepPermit,
+        quota_events: mpsc::UnboundedSender<QuotaEvent>,
         now: Duration,
     ) -> Self {
         let mut admission = Admission::new(settings.clone());
@@ -153,6 +159,8 @@ impl SoftState {
             advanced_at: now,
             store_outage_time: Duration::ZERO,
             sweeps,
+            quota_events,
+            quota_revocation_times: BTreeMap::new(),
         }
     }
 
@@ -186,6 +194,7 @@ impl SoftState {
         }
         self.advisory.replace_client(client_id, &[]);
         self.admission.remove_client(client_id);
+        self.queue_quota_event(QuotaEvent::ClientFenced(client_id));
         self.store_partitions.remove_client(client_id);
         self.mark_reported(client_id);
     }
@@ -228,6 +237,7 @@ impl SoftState {
         client.set_store_stall(report.store_stall, self.advanced_at);
         self.store_partitions.remove_client(client_id);
         self.admission.replace_client(client_id, report.credit);
+        self.queue_quota_event(QuotaEvent::StreamOpened(StreamId { client_id, stream_number }));
         let lost_locks = if let Some(fenced_id) = report.fenced_client_id {
             self.sweeps.record_rejoin(fenced_id, self.advanced_at);
             let successor = Successor { client_id, stream_number };
@@ -238,6 +248,17 @@ impl SoftState {
         };
         self.mark_reported(client_id);
         Ok(lost_locks)
+    }
+
+    pub fn queue_quota_event(&self, event: QuotaEvent) {
+        let _ = self.quota_events.send(event);
+    }
+
+    /// Drops `message` unless `stream` is current.
+    pub fn send_to_stream(&mut self, stream: StreamId, message: ServerMessage) {
+        if let Ok(client) = self.get_client(stream) {
+            client.send_message(message);
+        }
     }
 
     /// Without the clients' names.
@@ -335,6 +356,7 @@ impl SoftState {
             }
             ClientMessage::SetRefusals(refusals) => self.get_client(stream)?.refusals = refusals,
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
+            ClientMessage::Quota(message) => self.queue_quota_event(QuotaEvent::Message(client_id, message)),
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
             }
@@ -466,7 +488,8 @@ impl SoftState {
             let advisory_time = (cut_off_time.filter(|_| now < client.advisory_wait.end))
                 .map(|time| time.max(client.advisory_wait.start));
             let outage_time = self.store_outage_time.min(cut_off_time.unwrap_or(Duration::MAX));
-            let lock_time = (shard_time.into_iter().chain(advisory_time).min())
+            let quota_time = self.quota_revocation_times.get(&client_id).copied();
+            let lock_time = (shard_time.into_iter().chain(advisory_time).chain(quota_time).min())
                 .map(|time| time.max(client.deadline_start_time).max(outage_time));
             let revocation_time = lock_time.into_iter().chain(wait_times.get(&client_id).copied()).min();
             let mut lease = client.lease.lock();

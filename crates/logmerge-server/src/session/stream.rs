@@ -154,6 +154,9 @@ impl<'a> Stream<'a> {
         if !is_renewed {
             return Err(StreamError::NotRenewable);
         }
+        if let Some(message) = context.list_limited_ids().await {
+            self.sender.send(&message.into())?;
+        }
         let leader_time = context.reference_clock.get_wall_time();
         self.sender.send(&ServerMessage::Opened {
             client_id,

@@ -1,0 +1,61 @@
+//! The requests of `logmerge quota`.
+
+use anyhow::{bail, ensure};
+use logmerge_format::{QuotaId, Version};
+use logmerge_rpc::messages::{LimitChange, QuotaRequest, QuotaStatus, ServerRequest, ServerResponse};
+
+use crate::{AdminClient, POLL_INTERVAL};
+
+impl AdminClient {
+    /// Call it before the other requests of quotas, which an earlier version cannot encode.
+    pub async fn check_quota_support(&self) -> anyhow::Result<()> {
+        // The answer has the cluster's version.
+        self.call_leader(ServerRequest::GetClusterMap).await?;
+        let version = self.transport.environment().cluster_version.get_known_version();
+        ensure!(
+            version >= Version::USAGE,
+            "quotas need cluster version {}; run `logmerge upgrade finalize` first (cluster_version={version})",
+            Version::USAGE
+        );
+        Ok(())
+    }
+
+    pub async fn get_quota(&self, id: QuotaId) -> anyhow::Result<QuotaStatus> {
+        match self.request_quotas(QuotaRequest::Get(id)).await?[..] {
+            [status] => Ok(status),
+            ref quotas => bail!("unexpected response to Get (quotas={quotas:?})"),
+        }
+    }
+
+    /// Returns every project, and the users and groups that have usage or a limit, in the order of their ids.
+    pub async fn list_quotas(&self) -> anyhow::Result<Vec<QuotaStatus>> {
+        let mut quotas: Vec<QuotaStatus> = Vec::new();
+        loop {
+            let after_id = quotas.last().map(|status| status.id);
+            match self.request_quotas(QuotaRequest::List { after_id }).await? {
+                page if page.is_empty() => return Ok(quotas),
+                page => quotas.extend(page),
+            }
+        }
+    }
+
+    /// Returns when the usage is known. It is counted after an upgrade, and after metadata has been discarded.
+    pub async fn wait_for_usage(&self) -> anyhow::Result<()> {
+        while self.get_quota(QuotaId::User(0)).await?.is_recounting {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
+    /// Returns when every client enforces the new limit.
+    pub async fn change_limit(&self, id: QuotaId, change: LimitChange) -> anyhow::Result<()> {
+        self.call_leader(ServerRequest::Quota(QuotaRequest::ChangeLimit { id, change })).await.map(drop)
+    }
+
+    async fn request_quotas(&self, request: QuotaRequest) -> anyhow::Result<Vec<QuotaStatus>> {
+        match self.call_leader(ServerRequest::Quota(request)).await? {
+            ServerResponse::Quotas(quotas) => Ok(quotas),
+            response => bail!("unexpected response to Quota (response={response:?})"),
+        }
+    }
+}
