@@ -139,7 +139,7 @@ pub(crate) struct Shared {
     pub page_writers: PageWriters,
     pub surviving_pages: SurvivingPages,
     kernel: Mutex<Option<Weak<dyn Kernel>>>,
-    pub server_client: OnceLock<ServerClient>,
+    server_client: OnceLock<ServerClient>,
 }
 
 impl FileSystem {
@@ -305,6 +305,15 @@ impl FileSystem {
         self.shared.orphans.reclaim_tracked(&self.shared.client).await;
         self.shared.client.close().await?;
         self.shared.losses.check_losses_reported(self.caller)
+    }
+
+    pub(crate) fn get_server_client(&self) -> &ServerClient {
+        self.shared.server_client.get_or_init(|| ServerClient::new(self.shared.client.transport().clone()))
+    }
+
+    /// The cluster that this client belongs to.
+    pub fn cluster_id(&self) -> logmerge_runtime::ClusterId {
+        self.shared.client.transport().config().cluster_id
     }
 
     /// `statfs`.

@@ -1,7 +1,6 @@
 //! What `statfs` shows of a project's limit.
 
 use logmerge_format::{InodeNumber, ProjectId, QuotaId};
-use logmerge_rpc::ServerClient;
 use logmerge_rpc::messages::{QuotaAmount, QuotaRequest, QuotaStatus, ServerRequest, ServerResponse};
 
 use crate::inode::Inode;
@@ -38,9 +37,5 @@ impl FileSystem {
             Ok(ServerResponse::Quotas(mut quotas)) => Ok(quotas.pop()),
             response => Err(Error::new(libc::EIO, format!("get quota failed (response={response:?})"))),
         }
-    }
-
-    pub(crate) fn get_server_client(&self) -> &ServerClient {
-        self.shared.server_client.get_or_init(|| ServerClient::new(self.shared.client.transport().clone()))
     }
 }

@@ -247,7 +247,9 @@ async fn closed_evicted_and_idle_clients_keep_no_credit() {
     closed.create_file().await.unwrap();
     closed.file_system.close().await.unwrap();
     evicted.create_file().await.unwrap();
-    ["idle", "evicted"].map(|host| fixture.cluster.network().isolate_host(host));
+    for host in ["idle", "evicted"] {
+        fixture.cluster.network().isolate_host(host);
+    }
     fixture.admin.evict_client(evicted.file_system.get_registration().unwrap().client_id).await.unwrap();
     assert_eq!(fixture.connect_writer("other").await.create_until_refused(USER).await, 998);
     let idle_id = idle.file_system.get_registration().unwrap().client_id;

@@ -78,6 +78,8 @@ enum Command {
     Stores(stores::Arguments),
     /// List and evict clients
     Clients(clients::Arguments),
+    /// Limit and list the usage of directories, users and groups
+    Quota(quota::Arguments),
     /// Issue new credentials, and have the old ones refused
     Credentials(credentials::Arguments),
     /// Show each node's version, and finalize a rolling upgrade
@@ -131,6 +133,7 @@ impl Command {
             Self::Servers(arguments) => servers::run(arguments, options).await,
             Self::Stores(arguments) => stores::run(arguments, options).await,
             Self::Clients(arguments) => clients::run(arguments, options).await,
+            Self::Quota(arguments) => quota::run(arguments, options).await,
             Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),
             Self::DiscardLostMetadata(arguments) => discard::run(arguments, options).await,
             Self::Credentials(arguments) => credentials::run(arguments, options).await,

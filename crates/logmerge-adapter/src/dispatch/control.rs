@@ -21,6 +21,8 @@ pub struct MountStatus {
     pub healthy: bool,
     pub outage: Option<Outage>,
     pub refusals: Vec<Refusal>,
+    /// Absent before version 5.
+    pub cluster_id: Option<logmerge_runtime::ClusterId>,
 }
 
 impl Context {
@@ -30,7 +32,9 @@ impl Context {
         let outage = self.load.find_outage();
         let mut refusals = self.file_system.list_refusals();
         refusals.truncate(MAX_LISTED_REFUSALS);
-        let status = MountStatus { healthy: outage.is_none() && refusals.is_empty(), outage, refusals };
+        let (healthy, cluster_id) =
+            (outage.is_none() && refusals.is_empty(), Some(self.file_system.cluster_id()));
+        let status = MountStatus { healthy, outage, refusals, cluster_id };
         serde_json::to_vec(&status).map(Bytes::from).map_err(|error| Error::new(libc::EIO, error))
     }
 

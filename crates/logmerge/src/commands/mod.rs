@@ -10,6 +10,7 @@ pub mod fsck;
 pub mod generate;
 pub mod merge;
 pub mod mount;
+pub mod quota;
 pub mod recover;
 pub mod resume;
 pub mod server;

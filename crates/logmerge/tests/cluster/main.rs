@@ -12,6 +12,7 @@ mod lifecycle;
 mod load;
 mod monitoring;
 mod posix;
+mod quotas;
 mod repair;
 mod server_restarts;
 mod service_manager;

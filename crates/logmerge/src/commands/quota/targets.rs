@@ -1,0 +1,77 @@
+//! What a limit applies to.
+
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use logmerge_format::{InodeNumber, ProjectId, QuotaId};
+use logmerge_fs::{FileSystem, FileType};
+use nix::unistd::{Group, User};
+
+use crate::mount_control::read_mount_status;
+use crate::mount_table::is_mounted;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+pub struct Target {
+    /// A directory below a mount on this machine, or else a path in the file system
+    #[arg(long, value_name = "DIR")]
+    path: Option<PathBuf>,
+    /// A user's name or uid
+    #[arg(long, value_parser = parse_user)]
+    user: Option<u32>,
+    /// A group's name or gid
+    #[arg(long, value_parser = parse_group)]
+    group: Option<u32>,
+    /// A project's id from `quota list`, as for a directory that has been removed
+    #[arg(long, value_name = "ID")]
+    project: Option<u32>,
+}
+
+impl Target {
+    /// Fails with the path, if the target is one.
+    pub fn get_id(&self) -> Result<QuotaId, &Path> {
+        let project_id = self.project.map(|number| QuotaId::Project(ProjectId(number)));
+        let id = self.user.map(QuotaId::User).or(self.group.map(QuotaId::Group)).or(project_id);
+        id.ok_or_else(|| self.path.as_deref().expect("one option is required"))
+    }
+}
+
+fn parse_user(text: &str) -> anyhow::Result<u32> {
+    text.parse()
+        .or_else(|_| Ok(User::from_name(text)?.context("this machine knows no such user")?.uid.as_raw()))
+}
+
+fn parse_group(text: &str) -> anyhow::Result<u32> {
+    text.parse()
+        .or_else(|_| Ok(Group::from_name(text)?.context("this machine knows no such group")?.gid.as_raw()))
+}
+
+/// Returns `None` unless `path` exists on this machine, at or below a logmerge mount.
+async fn find_mounted_inode(file_system: &FileSystem, path: &Path) -> anyhow::Result<Option<InodeNumber>> {
+    let Ok(local_path) = path.canonicalize() else { return Ok(None) };
+    for ancestor in local_path.ancestors() {
+        if is_mounted(ancestor)? {
+            let cluster_id = file_system.cluster_id();
+            let status = read_mount_status(&local_path, 3 * file_system.environment().settings.lease).await?;
+            ensure!(
+                status.cluster_id == Some(cluster_id),
+                "the path is in a mount of another cluster (path={path:?}, expected_cluster_id={cluster_id})"
+            );
+            return Ok(Some(InodeNumber(local_path.metadata()?.ino())));
+        }
+    }
+    Ok(None)
+}
+
+pub async fn resolve_directory(file_system: &FileSystem, path: &Path) -> anyhow::Result<InodeNumber> {
+    let inode = match find_mounted_inode(file_system, path).await? {
+        Some(inode) => inode,
+        None => file_system.resolve_path(path).await.with_context(|| {
+            format!("the path is neither below a logmerge mount nor in the file system (path={path:?})")
+        })?,
+    };
+    let file_type = file_system.get_attributes(inode).await?.file_type;
+    ensure!(file_type == FileType::Directory, "the path is not a directory (path={path:?})");
+    Ok(inode)
+}
