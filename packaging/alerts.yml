@@ -89,3 +89,8 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "1% of the requests on {{ $labels.instance }} take over 1 s. Run logmerge top --sort latency."}
+      - alert: LogmergeQuotaNearLimit
+        expr: max by (id, resource) (logmerge_quota_used_percent) >= 90
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.id }} uses {{ $value }}% of its limit on {{ $labels.resource }}. Run logmerge quota list."}

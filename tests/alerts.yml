@@ -56,3 +56,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: failing}
             exp_annotations: {summary: "1% of the requests on failing take over 1 s. Run logmerge top --sort latency."}
+
+  - name: an id near its limit starts one alert, which a failover does not restart
+    interval: 1m
+    input_series:
+      - {series: 'logmerge_quota_used_percent{instance="a", id="user 1000", resource="bytes"}', values: 95x3 stale}
+      - {series: 'logmerge_quota_used_percent{instance="b", id="user 1000", resource="bytes"}', values: _x4 96x3}
+      - {series: 'logmerge_quota_used_percent{instance="b", id="project 1", resource="inodes"}', values: 89x7}
+    alert_rule_test:
+      - eval_time: 6m
+        alertname: LogmergeQuotaNearLimit
+        exp_alerts:
+          - exp_labels: {severity: warning, id: user 1000, resource: bytes}
+            exp_annotations: {summary: "user 1000 uses 96% of its limit on bytes. Run logmerge quota list."}

@@ -11,7 +11,7 @@ use logmerge_fs::*;
 use logmerge_rpc::messages::{QuotaAmount, QuotaRequest, ServerRequest};
 use logmerge_rpc::{Role, ServerClient};
 use logmerge_runtime::Settings;
-use logmerge_testkit::{ClusterOptions, TestCluster};
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep};
@@ -298,6 +298,28 @@ async fn clients_cannot_change_limits_and_an_earlier_version_has_none() {
     let fixture = Fixture::start_with_options(ClusterOptions { settings, ..ClusterOptions::default() }).await;
     let error = fixture.admin.check_quota_support().await.unwrap_err();
     assert!(error.to_string().contains("logmerge upgrade finalize"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_the_leader_exports_how_full_each_limit_is() {
+    let fixture @ Fixture { cluster, .. } = &Fixture::start().await;
+    let writer = fixture.connect_writer("writer").await;
+    writer.write_file().await.unwrap();
+    fixture.limit_bytes(USER, FILE_BYTES + 50).await;
+    let expected_line = "logmerge_quota_used_percent{id=\"user 1000\",resource=\"bytes\"} 95\n";
+    for leader_index in [1, 2] {
+        cluster.transfer_leadership(leader_index).await;
+        sleep(LEASE).await;
+        let has_gauge = |index: &u32| {
+            cluster
+                .get_transport(NodeId::Server(*index))
+                .environment()
+                .metrics
+                .encode_text()
+                .contains(expected_line)
+        };
+        assert_eq!(Vec::from_iter((0..3).filter(has_gauge)), [leader_index]);
+    }
 }
 
 /// Many clients write files up to a limit of their user and a limit of their group.

@@ -63,8 +63,9 @@ fn every_role_exports_metrics_and_the_alerts_and_dashboard_use_only_those() {
         let words = file.split(|c: char| !c.is_alphanumeric() && c != '_');
         let names: Vec<_> = words.filter(|word| word.starts_with("logmerge_")).collect();
         assert!(!names.is_empty());
-        // This metric exists only during a refusal. The library's tests of refusals check it.
-        for name in names.into_iter().filter(|name| *name != "logmerge_refused_uids") {
+        // These metrics exist only during a refusal, and with a limit. The tests of refusals and of quotas check them.
+        let conditional_names = ["logmerge_refused_uids", "logmerge_quota_used_percent"];
+        for name in names.into_iter().filter(|name| !conditional_names.contains(name)) {
             assert!(exported_names.contains(&name), "no role exports the metric (name={name})");
         }
     }
