@@ -39,9 +39,13 @@ impl AdminClient {
         }
     }
 
-    /// Returns when the usage is known. It is counted after an upgrade, and after metadata has been discarded.
+    /// Whether the usage is being counted, as after an upgrade or after metadata has been discarded.
+    pub async fn is_recounting(&self) -> anyhow::Result<bool> {
+        Ok(self.get_quota(QuotaId::User(0)).await?.is_recounting)
+    }
+
     pub async fn wait_for_usage(&self) -> anyhow::Result<()> {
-        while self.get_quota(QuotaId::User(0)).await?.is_recounting {
+        while self.is_recounting().await? {
             tokio::time::sleep(POLL_INTERVAL).await;
         }
         Ok(())

@@ -355,6 +355,10 @@ impl Race<'_> {
                     let written_bytes = self.written_bytes.get() + FILE_BYTES;
                     self.written_bytes.set(written_bytes);
                     assert!(written_bytes <= Self::LIMIT.bytes, "written_bytes={written_bytes}");
+                    // Frequent syncs are intent records, which only a later commit or a seal adds to the usage.
+                    if seed.is_multiple_of(2) {
+                        file.sync().await.unwrap();
+                    }
                 }
                 Err(error) => {
                     assert_eq!(error.kind(), ErrorKind::QuotaExceeded(USER));

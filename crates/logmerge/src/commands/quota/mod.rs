@@ -4,19 +4,20 @@ mod amounts;
 mod listing;
 mod targets;
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
 use logmerge_admin::AdminClient;
-use logmerge_format::{InodeNumber, QuotaId};
+use logmerge_format::QuotaId;
 use logmerge_fs::{FileSystem, Options};
-use logmerge_rpc::ServerClient;
 use logmerge_rpc::messages::{LimitChange, QuotaAmount, QuotaStatus};
+use logmerge_rpc::{ServerClient, Transport};
+use tokio::sync::OnceCell;
 
 use self::amounts::{parse_byte_limit, parse_inode_limit};
 use self::listing::{QuotaRow, format_table};
-use self::targets::{Target, resolve_directory};
+use self::targets::{Subject, Target, resolve_directory};
 use crate::options::GlobalOptions;
-use crate::process::{format_node_name, print_json, print_line};
+use crate::process::{format_node_name, print_json, print_line, watch_termination};
 use crate::progress::create_spinner;
 
 const HELP: &str = "A call that would exceed a limit fails with EDQUOT, also for root.
@@ -62,108 +63,109 @@ enum Action {
     },
 }
 
-struct QuotaTool<'a> {
-    options: &'a GlobalOptions,
+struct QuotaTool {
+    transport: Transport,
     admin: AdminClient,
+    /// Only projects need it.
+    client: OnceCell<FileSystem>,
 }
 
-impl QuotaTool<'_> {
-    /// Runs `action` with a library client, and closes that even after an error.
-    async fn run_with_client<T>(
-        &self,
-        action: impl AsyncFnOnce(&FileSystem, &ServerClient) -> anyhow::Result<T>,
-    ) -> anyhow::Result<T> {
-        let transport = self.options.create_admin_transport()?;
-        let run = async {
-            let file_system =
-                FileSystem::connect(transport.clone(), Options::for_mount(format_node_name("quota"))).await?;
-            let result = action(&file_system, &ServerClient::new(transport)).await;
-            let close_result = file_system.close().await;
-            result.and_then(|output| Ok(close_result.map(|()| output)?))
-        };
-        self.admin.run_with_leader(run, |error| eprintln!("waiting: {error}")).await?
+impl QuotaTool {
+    async fn get_client(&self) -> anyhow::Result<&FileSystem> {
+        let connect =
+            || FileSystem::connect(self.transport.clone(), Options::for_mount(format_node_name("quota")));
+        Ok(self.client.get_or_try_init(connect).await?)
     }
 
     async fn set_limit(&self, target: &Target, change: LimitChange) -> anyhow::Result<()> {
         let spinner = create_spinner("waiting for the usage to be counted");
         self.admin.wait_for_usage().await?;
-        let id = match target.get_id() {
-            Ok(id) => id,
-            Err(path) => {
+        let id = match target.get_subject() {
+            Subject::Id(id) => id,
+            Subject::Directory(path) => {
                 spinner.set_message("assigning each inode of the tree to the project");
-                let create_project = async |file_system: &FileSystem, servers: &ServerClient| {
-                    let directory = resolve_directory(file_system, path).await?;
-                    let result = file_system.create_project(servers, directory).await;
-                    result.with_context(|| format!("create project failed (path={path:?})"))
-                };
-                QuotaId::Project(self.run_with_client(create_project).await?)
+                let (client, servers) = (self.get_client().await?, ServerClient::new(self.transport.clone()));
+                let result = client.create_project(&servers, resolve_directory(client, path).await?).await;
+                QuotaId::Project(result.with_context(|| format!("create project failed (path={path:?})"))?)
             }
         };
         spinner.set_message("waiting for every client to enforce the limit");
         self.admin.change_limit(id, change).await?;
-        let status = self.admin.get_quota(id).await?;
+        let rows = self.build_rows(vec![self.admin.get_quota(id).await?]).await?;
         spinner.finish_and_clear();
-        print_line(format_table(&self.build_rows(vec![status]).await?))
-    }
-
-    async fn find_project(&self, directory: InodeNumber) -> anyhow::Result<Option<QuotaStatus>> {
-        Ok(self.admin.list_quotas().await?.into_iter().find(|status| status.directory == Some(directory)))
+        print_line(format_table(&rows))
     }
 
     async fn remove_limit(&self, target: &Target) -> anyhow::Result<()> {
-        let status = match target.get_id() {
-            Ok(id) => self.admin.get_quota(id).await?,
-            Err(path) => {
-                let resolve = async |file_system: &FileSystem, _: &ServerClient| {
-                    resolve_directory(file_system, path).await
-                };
-                let project = self.find_project(self.run_with_client(resolve).await?).await?;
+        let QuotaStatus { id, directory, limit, .. } = match target.get_subject() {
+            Subject::Id(id) => self.admin.get_quota(id).await?,
+            Subject::Directory(path) => {
+                let directory = resolve_directory(self.get_client().await?, path).await?;
+                let mut quotas = self.admin.list_quotas().await?.into_iter();
+                let project = quotas.find(|status| status.directory == Some(directory));
                 project
                     .with_context(|| format!("the directory is not the top of a project (path={path:?})"))?
             }
         };
-        let QuotaStatus { id, directory, limit, .. } = status;
         ensure!(directory.is_some() || limit != QuotaAmount::UNLIMITED, "{id} has no limit");
         self.admin.change_limit(id, QuotaAmount::UNLIMITED.into()).await?;
         if let Some(directory) = directory {
             let _spinner = create_spinner("removing each inode of the tree from the project");
-            let remove_project = async |file_system: &FileSystem, servers: &ServerClient| {
-                file_system
-                    .remove_project(servers, directory)
-                    .await
-                    .with_context(|| format!("remove {id} failed"))
-            };
-            self.run_with_client(remove_project).await?;
+            let (client, servers) = (self.get_client().await?, ServerClient::new(self.transport.clone()));
+            client
+                .remove_project(&servers, directory)
+                .await
+                .with_context(|| format!("remove {id} failed"))?;
         }
         print_line(format!("removed the quota of {id}"))
+    }
+
+    async fn list_quotas(&self, is_json: bool) -> anyhow::Result<()> {
+        if self.admin.is_recounting().await? {
+            eprintln!("the usage is being counted; until then it is unknown");
+        }
+        let rows = self.build_rows(self.admin.list_quotas().await?).await?;
+        if is_json { print_json(&rows) } else { print_line(format_table(&rows)) }
     }
 
     async fn build_rows(&self, quotas: Vec<QuotaStatus>) -> anyhow::Result<Vec<QuotaRow>> {
         let directories = Vec::from_iter(quotas.iter().filter_map(|status| status.directory));
         let mut paths = Default::default();
         if !directories.is_empty() {
-            let find_paths = async |file_system: &FileSystem, _: &ServerClient| {
-                Ok(file_system.find_directory_paths(&directories).await?)
-            };
-            paths = self.run_with_client(find_paths).await?;
+            paths = self.get_client().await?.find_directory_paths(&directories).await?;
         }
         Ok(quotas.iter().map(|status| QuotaRow::new(status, &paths)).collect())
+    }
+
+    async fn run_action(&self, action: Action) -> anyhow::Result<()> {
+        match action {
+            Action::Set { target, bytes, inodes } => {
+                self.set_limit(&target, LimitChange { bytes, inodes }).await
+            }
+            Action::Remove { target } => self.remove_limit(&target).await,
+            Action::List { json } => self.list_quotas(json).await,
+        }
+    }
+
+    /// Fails at a signal, and when no leader answers.
+    async fn run_interruptibly(
+        &self,
+        operation: impl Future<Output = anyhow::Result<()>>,
+    ) -> anyhow::Result<()> {
+        let termination = watch_termination()?;
+        tokio::select! {
+            result = self.admin.run_with_leader(operation, |error| eprintln!("waiting: {error}")) => result?,
+            () = termination => bail!("interrupted; repeat the command to finish it"),
+        }
     }
 }
 
 pub async fn run(Arguments { action }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
-    let tool = QuotaTool { options, admin: options.create_admin_client()? };
-    tool.admin.check_quota_support().await?;
-    match action {
-        Action::Set { target, bytes, inodes } => tool.set_limit(&target, LimitChange { bytes, inodes }).await,
-        Action::Remove { target } => tool.remove_limit(&target).await,
-        Action::List { json } => {
-            let quotas = tool.admin.list_quotas().await?;
-            if tool.admin.get_quota(QuotaId::User(0)).await?.is_recounting {
-                eprintln!("the usage is being counted; until then it is unknown");
-            }
-            let rows = tool.build_rows(quotas).await?;
-            if json { print_json(&rows) } else { print_line(format_table(&rows)) }
-        }
-    }
+    let (transport, admin) = (options.create_admin_transport()?, options.create_admin_client()?);
+    admin.check_quota_support().await?;
+    let tool = QuotaTool { transport, admin, client: OnceCell::new() };
+    let result = tool.run_interruptibly(tool.run_action(action)).await;
+    let Some(client) = tool.client.get() else { return result };
+    // Other clients would otherwise wait a lease for its locks.
+    result.and(tool.run_interruptibly(async { Ok(client.close().await?) }).await)
 }

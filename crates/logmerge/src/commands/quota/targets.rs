@@ -28,12 +28,16 @@ pub struct Target {
     project: Option<u32>,
 }
 
+pub enum Subject<'a> {
+    Id(QuotaId),
+    Directory(&'a Path),
+}
+
 impl Target {
-    /// Fails with the path, if the target is one.
-    pub fn get_id(&self) -> Result<QuotaId, &Path> {
+    pub fn get_subject(&self) -> Subject<'_> {
         let project_id = self.project.map(|number| QuotaId::Project(ProjectId(number)));
         let id = self.user.map(QuotaId::User).or(self.group.map(QuotaId::Group)).or(project_id);
-        id.ok_or_else(|| self.path.as_deref().expect("one option is required"))
+        id.map(Subject::Id).or(self.path.as_deref().map(Subject::Directory)).expect("one option is required")
     }
 }
 
