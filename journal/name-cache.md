@@ -74,7 +74,7 @@ Two omissions fail only the model: the wait for confirmations before an expiry, 
 - In that test, at a load average of 125, the longest move to another parent takes 2.2 to 2.5 s instead of 1.0 to 1.2. With renames on three mounts the longest call takes 1.25 s instead of 0.1.
 - `fuse_change_attributes_common` starts a TTL before it stores the fields, and `stat` reads them under no lock. The model stores both in one step. A test with three threads then saw an old time once, after a local create in a loaded 6.1 guest; that this was the cause is inferred.
   A directory that several threads use now gets a TTL only in a thread's second reply with the same times. Doing that for every directory would add three requests to each `private` file, and would not close the window either: the kernel can discard the first reply, and no request shows that.
-  On Linux 7.3, two threads that called `fstat` in a loop beside the changer gave 5 old times in 71,644 local changes, and four gave 175 in 30,669, at a load average of 50 to 100 on 32 cores.
+  On Linux 7.3, with two or four threads that called `fstat` in a loop beside the changer, a thread saw an old time 22 times in 257,102 local changes, at a load average of about 70 on 32 cores. In 19 of those cases its next call had the new time, and the longest lasted 43 calls.
   Two designs that would close it were examined on paper and not built:
   - *A TTL only for values that the kernel is known to have.* From Linux 6.13 that is not enough. An invalidation only sets `inval_mask`, and the function now clears that mask before it replaces `i_time`. So even a reply without a TTL briefly revives the previous one.
   - *Make the kernel discard every reply until the previous TTL has ended.* A directory that changes more often than that never has a TTL. Each walk and permission check of it then sends a GETATTR, which adds at least three requests to the 15 of a `private` file, against a limit of 16. A LOOKUP's reply would need the same treatment.

@@ -7,7 +7,7 @@ use std::sync::RwLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering};
 use std::time::Duration;
 
-use rustix::fs::{Mode, OFlags};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags};
 use rustix::process::Signal;
 
 use super::{run_in_each_kernel_mode, run_threads};
@@ -144,19 +144,18 @@ fn attributes_under_constant_stat_follow_local_and_remote_changes() {
 #[ignore = "expected failure: the kernel marks attributes as valid before it stores them"]
 fn stat_that_overlaps_the_reply_to_another_thread_returns_the_new_time() {
     let cluster = Cluster::start("--mounts 1");
-    let mount = cluster.get_path("mnt/0");
-    let directory = File::open(&mount).unwrap();
+    let directory = File::open(cluster.get_path("mnt/0")).unwrap();
     let read_time = || directory.metadata().unwrap().modified().unwrap();
-    let previous_time = RwLock::new(read_time());
     let change = |round: u32| {
-        let time = read_time();
-        File::create(mount.join(round.to_string())).unwrap();
-        *previous_time.write().unwrap() = time;
+        // The last of these replies has a TTL.
+        let [.., previous_time] = [(); 3].map(|()| read_time());
+        match round % 2 {
+            1 => rustix::fs::mknodat(&directory, "file", FileType::RegularFile, Mode::empty(), 0).unwrap(),
+            _ => rustix::fs::unlinkat(&directory, "file", AtFlags::empty()).unwrap(),
+        }
+        assert!(read_time() > previous_time, "round={round}");
     };
-    check_during_changes(200_000, change, |round| {
-        let time = *previous_time.read().unwrap();
-        assert!(round == 0 || (0..16).all(|_| read_time() > time), "round={round}");
-    });
+    check_during_changes(500_000, change, |_| (0..16).for_each(|_| _ = read_time()));
 }
 
 #[test]
