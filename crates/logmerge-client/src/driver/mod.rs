@@ -8,6 +8,7 @@ mod intents;
 mod listener_calls;
 mod rejoin;
 mod session;
+mod stagger;
 mod store_probes;
 mod store_stall;
 mod supervisor;

@@ -20,6 +20,7 @@ use super::fence::FenceRecovery;
 use super::hosts::maintain_connections;
 use super::intents::run_intent_appends;
 use super::rejoin::wait_for_stores;
+use super::stagger::stagger_first_period;
 use super::store_probes::report_unreachable_stores;
 use super::store_stall::report_store_stalls;
 use crate::shared::Shared;
@@ -314,8 +315,7 @@ async fn run_stream(
                         state.shards.observe_raft_index(raft_index);
                         state.renew_lease(open_time, leader_time);
                         // Renewals carry idle releases, which clients that connected together would send in bursts.
-                        let period = timeouts.renewal_period;
-                        let delay = if is_relayed { choose_delay(shared, period) } else { period };
+                        let delay = stagger_first_period(client_id, timeouts.renewal_period);
                         renewal_timer.as_mut().reset(Instant::now() + delay);
                     }
                     Ok(ServerMessage::LeaseRenewed { sent_at, leader_time }) => {

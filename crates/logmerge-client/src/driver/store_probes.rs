@@ -5,15 +5,18 @@ use std::convert::Infallible;
 use logmerge_rpc::messages::ClientMessage;
 use tokio::time::sleep;
 
+use super::stagger::stagger_first_period;
 use crate::shared::Shared;
 
 pub(super) async fn report_unreachable_stores(shared: &Shared) -> Infallible {
     let (lease, mut had_failure) = (shared.settings().lease, false);
+    let client_id = shared.wait_until(|state| state.session.client_id()).await.unwrap_or_default();
+    let mut period = stagger_first_period(client_id, lease);
     loop {
         sleep(if had_failure {
             shared.settings().compute_lock_timeouts().failed_store_probe_period
         } else {
-            lease
+            std::mem::replace(&mut period, lease)
         })
         .await;
         let store_ids = Box::pin(shared.blocks.probe_stores()).await;

@@ -330,3 +330,32 @@ async fn repeated_non_blocking_lock_attempts_do_not_fence_a_holder_without_store
     tokio::join!(holder.commit(), poll_lock).0.unwrap();
     assert_eq!(get_counter(&holder, "client_fences"), 0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_connect_together_spread_their_renewals_and_store_probes() {
+    const CLIENT_COUNT: u64 = 256;
+    const WINDOW_COUNT: u32 = 10;
+    let settings = Settings::default();
+    let (lease, renewal_period) = (settings.lease, settings.compute_lock_timeouts().renewal_period);
+    let options = ClusterOptions { settings, ..ClusterOptions::default() };
+    let cluster = TestCluster::start_with_options(options).await;
+    let connections = (0..CLIENT_COUNT).map(|_| connect_client(&cluster, BacklogPolicy::Block));
+    let _clients = futures::future::join_all(connections).await;
+    sleep(lease * 2).await;
+
+    for (node, counter_name, period) in [
+        (cluster.wait_for_leader().await, "session_messages", renewal_period),
+        (NodeId::Store(0), "rpc_received_batches", lease),
+    ] {
+        let transport = cluster.get_transport(node);
+        let read_counter = || transport.environment().metrics.read_counter(counter_name).unwrap();
+        let mut counts = Vec::new();
+        for _ in 0..WINDOW_COUNT {
+            let previous_count = read_counter();
+            sleep(period / WINDOW_COUNT).await;
+            counts.push(read_counter() - previous_count);
+        }
+        assert!(counts.iter().sum::<u64>() >= CLIENT_COUNT, "{counter_name}={counts:?}");
+        assert!(counts.iter().all(|count| *count < CLIENT_COUNT / 2), "{counter_name}={counts:?}");
+    }
+}
