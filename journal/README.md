@@ -148,6 +148,10 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Record |
 | [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Record |
 | [time-at-full-size](time-at-full-size.md) | Show where the time goes on 600 mounts over 2 billion items | One table for each large change | Record |
+| [synchronized-clients](synchronized-clients.md) | Give each client's renewals and store probes a phase | The first lookup's p99 fell from 170 to 73 ms with 600 clients and 48 stores | Yes |
+| [commit-time-at-the-leader](commit-time-at-the-leader.md) | Leave the witnesses' records unpipelined | 23 ms are Raft and the witnesses in series, and no limit of CPU time | Record |
+| [four-thousand-clients](four-thousand-clients.md) | Run 4,000 clients and the worst day on one host | No fence; all reconnect within 1.4 s | Record |
+| [growth-limits](growth-limits.md) | Compute the limits of rate and size | The stores' cores end the growth; 10 billion items fit | Record |
 | [cost-of-fixes](cost-of-fixes.md) | Time the corrected build beside 0.2.0 | `churn` runs at about half the rate, and shared appends at a 40th | Earlier builds |
 | [earlier-builds](earlier-builds.md) | Keep only current figures in the manual | Separate machines, mdtest and peers, as last measured | Earlier builds |
 | [one-host-0.4.0](one-host-0.4.0.md) | Time 0.4.0 beside 0a3338e | No loss of rate is shown; the first lookup's p99 may be higher | Record |

@@ -97,6 +97,8 @@ The dips of the first run did not recur at the offered rate.
 | The mount's CPU time is 2.3 times its target | 1.3 ms in the FUSE threads, 72 µs for each request, and 0.65 ms in the runtime's threads, which did not fall |
 | The leader's runtime threads may have a limit of one core | They used 1.00 cores at 40,000 files/s and 0.99 at the peak, against 0.55 before. The cause is unknown |
 
+Later work on one host [traced a tail](synchronized-clients.md) and [the commit's wait](commit-time-at-the-leader.md).
+
 ### The collapse of `populate`
 
 The main tree had 466 million items after 310 s, a third of the earlier rate, and commits were throttled. One host had shown nothing of it. There were two causes.
