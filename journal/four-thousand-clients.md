@@ -4,7 +4,14 @@
 
 ## 4,000 library clients in eight processes
 
-@TABLE@
+| At 98a340fc | 20,000 files/s offered; the leader is killed | 40,000 offered |
+|---|---|---|
+| All have connected, s | 1.7 | 1.7 |
+| Files/s | 19,847 | **21,361**; the host is saturated |
+| First lookup p50 / p99, ms | 28 / 851, with the failover | 281 / 784 |
+| Longest call, s | 2.9 | 2.5 |
+| The first and the last client have reconnected, s after the kill | 1.08; 1.36 | |
+| Fences; elections without a fault | 0; 0 | 0; 0 |
 
 - All clients connect together, at most 256 at a time, and close together. That caused no election.
 - A client has 14 sockets: its session, one for other requests to the leader, and one for each shard host and each store. It has no heartbeat but its renewal and a probe of each store in every lease.
@@ -18,6 +25,11 @@
 
 600 clients of four threads offer 20,000 files/s while merging is paused until 3,000 trees wait. When the first task of that backlog has completed, the script kills the leader, a store and four of the eight workers.
 
-@WORST@
+| Before the intent log was turned on | |
+|---|---|
+| Backlog | 3,000 trees with 560,000 files, merged in 11.3 s |
+| Files in each second from the kill | 14,708; 25,318; 20,152; 20,105 |
+| Longest call; the last reconnection | 1.3 s; 1.1 s |
+| Fences, wrong answers, errors | None. `fsck --read-data` was clean on 1.5 million items |
 
 The script does not check that a killed worker had a task, but with a backlog every idle worker gets one at once. The hard backlog limit and a full file system were not part of it.

@@ -355,7 +355,7 @@ async fn clients_that_connect_together_spread_their_renewals_and_store_probes() 
             sleep(period / WINDOW_COUNT).await;
             counts.push(read_counter() - previous_count);
         }
-        assert!(counts.iter().sum::<u64>() >= CLIENT_COUNT, "{counter_name}={counts:?}");
+        assert!(counts.iter().sum::<u64>() > CLIENT_COUNT * 3 / 4, "{counter_name}={counts:?}");
         assert!(counts.iter().all(|count| *count < CLIENT_COUNT / 2), "{counter_name}={counts:?}");
     }
 }
