@@ -23,6 +23,7 @@ pub(crate) struct ClientMetrics {
     pub committed_items: Counter,
     pub commit_retries: Counter,
     pub intent_records: Counter,
+    pub intent_bytes: Counter,
     pub intent_failures: Counter,
     pub streams: Counter,
     pub shard_streams: Counter,
@@ -78,6 +79,10 @@ impl ClientMetrics {
             committed_items: register("client_committed_items", "Items committed, delete markers included"),
             commit_retries: register("client_commit_retries", "Commit attempts that failed or were refused"),
             intent_records: register("client_intent_records", "Intent records that all their stores have"),
+            intent_bytes: register(
+                "client_intent_bytes",
+                "Bytes of intent records sent to each of their stores",
+            ),
             intent_failures: register(
                 "client_intent_failures",
                 "Intent records that failed or were slower than a commit",

@@ -139,7 +139,7 @@ impl Default for Settings {
             view_names: 4096,
             inline_data_limit: ByteSize::kib(4),
             log_tree_limit: ByteSize::mib(64),
-            intent_record_limit: ByteSize(0),
+            intent_record_limit: ByteSize::kib(96),
 
             log_node_size: ByteSize::kib(4),
             main_leaf_size: ByteSize::kib(32),

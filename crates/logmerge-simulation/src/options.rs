@@ -46,6 +46,7 @@ fn generate_settings(random: &mut Random) -> Settings {
         raft_log_size: choose_size(random, &[4 << 10, 32 << 10, 64 << 20]),
         scan_grants: choose_value(random, &[1, 24]),
         view_names: choose_value(random, &[2, 4096]),
+        intent_record_limit: choose_size(random, &[0, 1 << 10, 96 << 10, 96 << 10, 96 << 10]),
         ..Settings::default()
     };
     settings.validate().expect("each choice is in its range");

@@ -78,6 +78,7 @@ impl State {
         });
         let (record_number, contents, handle) =
             (intent.record.record_number, intent.record.encode(), intent.handle.clone());
+        self.metrics.intent_bytes.inc_by(contents.len() as u64);
         let (segment, block_index) = self.intent_segments.allocate_block(record_number, contents.len());
         if self.intent_segments.count_unclosed_retirements() >= MAX_UNCLOSED_RETIREMENTS {
             self.request_commit();

@@ -252,7 +252,11 @@ impl Episode<'_> {
         let creator = if self.random.random() { &client } else { &other };
         self.create_tree(creator).await;
         other.close().await.expect("close");
-        client.write(self.directory.join("held"), "data").await.expect("write a file");
+        // Repeated syncs open an intent segment.
+        for _ in 0..choose_value(self.random, &[1, 3, 3]) {
+            client.write(self.directory.join("held"), "data").await.expect("write a file");
+            client.sync().await.expect("sync");
+        }
         client.commit().await.expect("commit");
         let mut runner = Runner::new(&client, &self.directory);
         let lock_file =
@@ -263,16 +267,23 @@ impl Episode<'_> {
 
         let mut operations = self.generate_local_operations();
         let connected_count = operations.len().saturating_sub(choose_value(self.random, &[0, 0, 1, 3]));
+        let sync_probability = choose_value(self.random, &[0.0, 0.0, 0.2, 0.5]);
         for (index, operation) in operations.drain(..connected_count) {
             self.record.calls.push(runner.finish_call(index, operation).await);
+            if self.random.random_bool(sync_probability) {
+                client.sync().await.expect("sync");
+                self.record.synced_count = self.record.calls.len();
+            }
         }
         if self.plan.lock_use == Some(LockUse::HandedOver) {
             lock_file.unlock_all().await.expect("unlock");
             operations.retain(|(index, _)| *index != 0);
         }
         if self.plan.cut == Cut::LostReplies || self.random.random_bool(0.2) {
-            let committer = client.clone();
-            scheduler.spawn_task(&self.host, async move { _ = committer.commit().await });
+            let (committer, is_sync) = (client.clone(), self.random.random());
+            scheduler.spawn_task(&self.host, async move {
+                _ = if is_sync { committer.sync().await } else { committer.commit().await }
+            });
             wait_for_random_polls(&self.simulation.scheduler, self.random).await;
         }
         self.start_cut(self.plan.cut).await;
@@ -394,6 +405,10 @@ pub fn run_fence_seed(seed: u64) -> SeedReport {
             };
             *counts.entry(format!("episodes.{}", episode.run_and_check().await)).or_default() += 1;
         }
+        counts.insert(
+            "client_intent_records".to_owned(),
+            simulation.cluster.sum_counters()["client_intent_records"],
+        );
         let report = simulation.history.check_promises();
         assert!(report.is_clean(), "the events break a promise:\n{report}");
         Box::pin(assert_clean_and_reclaimable(&simulation.cluster)).await;

@@ -50,6 +50,8 @@ pub(super) struct Errors {
 pub(super) struct EpisodeRecord {
     /// The fenced client's calls before it was cut off.
     pub calls: Vec<Call>,
+    /// How many of `calls` had returned before the last sync between two of them.
+    pub synced_count: usize,
     /// The calls of another client during each cut.
     pub remote_phases: Vec<Vec<Call>>,
     /// The calls of any client after the last rejoin. They end with a read of the whole tree.
@@ -182,7 +184,7 @@ fn check_calls(initial: &Model, record: &EpisodeRecord, calls: &[Call]) -> Verdi
     let is_sync = |call: &Call| matches!(call.operation, Operation::OnFile(_, FileOperation::Sync));
     let synced_count = calls.iter().rposition(|call| is_sync(call) && call.has_succeeded()).unwrap_or(0);
     let search = Search { record, calls, has_effect };
-    let committed_parts = models.into_iter().enumerate().skip(synced_count);
+    let committed_parts = models.into_iter().enumerate().skip(synced_count.max(record.synced_count));
     let verdicts = committed_parts.map(|(call_count, model)| search.check_phase(model, 0, call_count));
     verdicts.max().expect("a part may be empty")
 }

@@ -4,6 +4,7 @@ mod admission;
 mod directory_moves;
 mod disks;
 mod feeds;
+mod intent_writes;
 mod merging;
 mod outages;
 mod progress;

@@ -43,6 +43,7 @@ fn create_record(local: &[Operation], remote: &[Operation], replayed: &[Operatio
     let operations = model.list_verification_operations();
     EpisodeRecord {
         calls: record_calls(&mut create_model(), local),
+        synced_count: 0,
         remote_phases,
         later_calls: record_calls(&mut model, &operations),
         errors: Some(Errors::default()),
