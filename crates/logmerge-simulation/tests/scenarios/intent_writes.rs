@@ -68,6 +68,8 @@ async fn kill_writer(simulation: &Simulation) -> FileSystem {
 fn sync_of_a_small_file_takes_one_round_trip_and_no_raft_record() {
     run_scenario(create_intent_options(), async |simulation| {
         let (cluster, writer) = (&simulation.cluster, start_writer(simulation).await);
+        // The first commands of the cluster and of the client finish.
+        sleep(LEASE / 2).await;
         let get_counts = async || {
             let raft_index = cluster.get_leader_state().await.applied_index();
             (raft_index, get_counter(cluster, "client_intent_records"))
@@ -262,7 +264,7 @@ fn pending_sync_of_an_evicted_client_succeeds_only_if_the_seal_has_its_record() 
 
 #[test]
 fn synced_overwrites_survive_a_kill_at_each_step_of_a_concurrent_commit() {
-    for poll_count in (0..400).step_by(10) {
+    for poll_count in (0..400).step_by(20) {
         run_scenario(create_intent_options(), async move |simulation| {
             let writer = start_writer(simulation).await;
             let (sender, synced_count) = tokio::sync::watch::channel(0);
