@@ -38,6 +38,8 @@ pub(crate) struct RequestHistory {
     pub loss_count: u32,
     /// No call waits for the operation.
     pub is_background: bool,
+    /// The operation has lacked an item of an unpublished range. Its later grants have no mark, so that it finishes.
+    pub needs_view: bool,
 }
 
 impl RequestHistory {

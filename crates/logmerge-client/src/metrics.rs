@@ -8,6 +8,7 @@ pub(crate) struct ClientMetrics {
     pub lock_requests: Counter,
     pub revocations: Counter,
     pub early_releases: Counter,
+    pub unpublished_releases: Counter,
     pub writer_probes: Counter,
     pub transferred_items: Counter,
     pub view_requests: Counter,
@@ -47,6 +48,10 @@ impl ClientMetrics {
             early_releases: register(
                 "client_early_releases",
                 "Lock ranges released before the outcome of their commit",
+            ),
+            unpublished_releases: register(
+                "client_unpublished_releases",
+                "Lock ranges released to readers after an intent record, before their commit",
             ),
             writer_probes: register(
                 "client_writer_probes",

@@ -2,6 +2,7 @@
 //!
 //! A listing takes the shared lock once, which makes each writer commit. Every name that existed then is in each later
 //! view, or among this client's uncommitted changes. So after a writer has revoked the lock, the listing continues without it.
+//! That does not hold for unpublished names, so a listing with those ends in one batch from the cache, or waits for their commit.
 //!
 //! A **snapshot** is a view and a copy of the uncommitted changes. Blocks are immutable, so reading it pins no lock. A
 //! directory that many log trees hold is read that way from the start, since its scan can take seconds.
@@ -106,9 +107,13 @@ impl Operation<'_> {
         };
         if let Ok(items) = self.state.get_shard(&range.start).scan(&self.writes, range, limit, tick) {
             let items = Vec::from_iter(items.into_iter().map(|(key, value)| (key, value.bytes)));
+            if items.len() == limit {
+                self.require_view(range)?;
+            }
             self.trace.add_scan(range, LockMode::Shared, limit, &items);
             return Ok(to_scan(items));
         }
+        self.require_view(range)?;
         let slot = self.get_exclusive_state()?.get_view_slot(range);
         if let Some(view) = slot.view.get().cloned() {
             let directory = parse_item_key(&range.start).inode;
@@ -148,9 +153,13 @@ impl Client {
                     let entry_count = if let Scan::Items(batch) = scan { batch.items.len() } else { limit };
                     operation.state.predictor.record_listing(parse_item_key(&range.start).inode, entry_count);
                 }
-                Ok::<_, E>((scan?, operation.state.session.client_id()))
+                let has_mark = operation.state.locks.unpublished().has_mark(range);
+                Ok::<_, E>((scan?, operation.state.session.client_id(), has_mark))
             });
-            let (scan, client_id) = scan.await?;
+            let (scan, client_id) = match scan.await? {
+                (Scan::Items(batch), _, true) => return Ok(batch),
+                (scan, client_id, _) => (scan, client_id),
+            };
             let locked_names = listing
                 .locked_names
                 .clone()

@@ -13,6 +13,7 @@ mod shard_locks;
 #[cfg(test)]
 mod tests;
 mod transaction;
+mod transfers;
 mod value;
 mod views;
 
@@ -37,6 +38,7 @@ use self::transaction::SharedGrowth;
 pub(crate) use self::transaction::{
     FrozenChanges, FrozenTransaction, OpenTransaction, OperationBatch, TransactionGrowth,
 };
+pub(crate) use self::transfers::omit_receipts;
 pub(crate) use self::value::{Value, choose_newer_time, decode_directory_time, validate_value};
 use self::views::ViewCache;
 pub(crate) use self::views::ViewSlot;

@@ -7,6 +7,7 @@ mod recent_uses;
 mod revocations;
 mod table;
 mod time_slices;
+mod unpublished;
 mod view;
 mod writer_probes;
 

@@ -21,7 +21,8 @@ pub(crate) enum RevocationPhase {
     AwaitingPins,
     /// The listener drops the kernel's pages. That waits for reads and writes, so operations may use the range again.
     InvalidatingPages,
-    /// The changes in the range are committed (I2), or their record is sent and the release is an early one.
+    /// The changes in the range are committed (I2), or their record is sent and the release is an early one. For a
+    /// reader, an intent record may suffice.
     AwaitingCommit,
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange, Sequence};
+use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange, Sequence};
 use logmerge_rpc::messages::{ClientReport, LockMode, ReleasedLocks, ShardId, ShardKeys};
 
 use super::cache::LockCache;
@@ -11,6 +11,7 @@ use super::early_release::EarlyReleases;
 use super::recent_uses::RecentUses;
 use super::revocations::PendingRevocation;
 use super::time_slices::TimeSlices;
+use super::unpublished::UnpublishedRanges;
 use crate::commit::PendingRecord;
 use crate::keys::{Restriction, get_spanned_inodes, is_permitted, is_single_name};
 
@@ -25,6 +26,7 @@ pub(crate) struct Locks {
     /// Oldest first.
     revocations: Vec<PendingRevocation>,
     early_releases: EarlyReleases,
+    unpublished: UnpublishedRanges,
     /// Exclusively locked inodes that another client had open at the time of the grant.
     open_elsewhere: BTreeSet<InodeNumber>,
     recent_uses: RecentUses,
@@ -44,6 +46,14 @@ impl Locks {
 
     pub fn early_releases(&self) -> &EarlyReleases {
         &self.early_releases
+    }
+
+    pub fn unpublished(&self) -> &UnpublishedRanges {
+        &self.unpublished
+    }
+
+    pub fn unpublished_mut(&mut self) -> &mut UnpublishedRanges {
+        &mut self.unpublished
     }
 
     pub fn recent_uses(&self) -> &RecentUses {
@@ -78,6 +88,9 @@ impl Locks {
 
     pub fn restrict_locks(&mut self, range: &KeyRange, retained: Option<LockMode>) {
         self.held.restrict_locks(range, retained);
+        if !is_permitted(LockMode::Shared, retained) {
+            self.unpublished.remove_marks(range);
+        }
         if let Some((first, last)) = range.get_locked_inodes() {
             self.open_elsewhere.extract_if(first..=last, |_| true).for_each(drop);
         }
@@ -128,7 +141,7 @@ impl Locks {
     }
 
     /// The locks in the report for the shard of `keys`.
-    pub fn build_report(&self, keys: &ShardKeys) -> ClientReport {
+    pub fn build_report(&self, client_id: ClientId, keys: &ShardKeys) -> ClientReport {
         let clip_lock = |(range, mode): (KeyRange, LockMode)| Some((keys.clip_range(&range)?, mode));
         let released = self.early_releases.list_released_locks().into_iter().map(|released| ReleasedLocks {
             locks: released.locks.into_iter().filter_map(clip_lock).collect(),
@@ -139,6 +152,11 @@ impl Locks {
             locks: self.held.iter_held(&KeyRange::for_all_keys()).filter_map(clip_lock).collect(),
             released: released.collect(),
             open_elsewhere: open_elsewhere.copied().filter(|inode| keys.contains_inode(*inode)).collect(),
+            unpublished: self
+                .unpublished
+                .iter_reported_marks(client_id)
+                .filter_map(|mark| mark.clip_to_shard(keys))
+                .collect(),
             ..ClientReport::default()
         }
     }
@@ -146,9 +164,13 @@ impl Locks {
     /// The held parts that a revocation of many names restricts. The shard visits every client's locks in a released
     /// range, so answering a listing with the whole directory would cost it holders times names.
     ///
-    /// `None` releases the whole range. That includes the case of no parts, so a repeated revocation always ends.
+    /// `None` releases the whole range. That includes the case of no parts, so a repeated revocation always ends, and that of
+    /// an unpublished release, whose mark the shard must renew or end.
     pub fn list_held_names(&self, (range, retained): &Restriction) -> Option<Vec<Restriction>> {
-        if range.start.kind() != Some(KeyKind::DirectoryEntry) || is_single_name(range) {
+        if range.start.kind() != Some(KeyKind::DirectoryEntry)
+            || is_single_name(range)
+            || self.unpublished.has_release(range)
+        {
             return None;
         }
         let restricted = self.held.iter_held(range).filter(|(_, mode)| !is_permitted(*mode, *retained));

@@ -1,7 +1,7 @@
 //! The components on which the use and the release of a lock depend, borrowed together.
 
 use logmerge_format::{EntryValue, FixedValue, InodeNumber, InodeValue, Key, KeyFields, KeyKind, KeyRange};
-use logmerge_rpc::messages::LockMode;
+use logmerge_rpc::messages::{LockMode, MAX_TRANSFER_BYTES};
 use logmerge_runtime::Settings;
 
 use super::revocations::PendingRevocation;
@@ -9,10 +9,13 @@ use super::table::Locks;
 use crate::commit::Commits;
 use crate::contexts::BlockedOperations;
 use crate::inodes::{FreeInodes, OpenInodes, RunningInvalidations};
-use crate::items::{Changes, Durability, Items};
+use crate::items::{Changes, Durability, Items, omit_receipts};
 use crate::keys::{get_retained_mode, is_permitted, join_ranges};
 
-/// A held range that can be given to a requester in `mode` at once. Only [`LockView::check_idle`] creates one, so no predictor
+/// For the metadata and for the data of one range. A release then has space for both.
+const MAX_UNPUBLISHED_BYTES: usize = MAX_TRANSFER_BYTES / 4;
+
+/// A held range that can be given to a requester in `mode` at once. Only [`LockView`] creates one, so no predictor
 /// can release a lock that is in use.
 #[derive(Debug)]
 pub(crate) struct IdleLock {
@@ -97,8 +100,9 @@ impl<'a> LockView<'a> {
 
     /// Whether restricting `range` to `retained` gives up the lock of an uncommitted change.
     pub fn releases_changes(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
-        let remains_writable =
-            retained == Some(LockMode::ConcurrentWrite) && range.start.kind() == Some(KeyKind::DirectoryTime);
+        let remains_writable = retained == Some(LockMode::ConcurrentWrite)
+            && range.start.kind() == Some(KeyKind::DirectoryTime)
+            && !self.locks.unpublished().has_release(range);
         !remains_writable && self.items.has_uncommitted_changes(range)
     }
 
@@ -108,22 +112,54 @@ impl<'a> LockView<'a> {
             && self.locks.early_releases().find_blocking_time(range, LockMode::Shared).is_none()
     }
 
-    /// Whether `range` can be restricted to `retained` at once, and contains no unallocated inode.
-    fn is_releasable(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
+    /// Whether `range` has uncommitted changes, and an unpublished release of it is safe.
+    pub fn can_release_unpublished(&self, range: &KeyRange) -> bool {
+        self.is_readable_until_commit(range) && self.items.get_durability(range) == Durability::Recorded
+    }
+
+    /// Whether the client has the newest items of `range`, and keeps a lock on all of it after a downgrade.
+    fn is_readable_until_commit(&self, range: &KeyRange) -> bool {
+        self.locks.held().is_held(range, LockMode::Shared)
+            && self.locks.early_releases().find_blocking_time(range, LockMode::Shared).is_none()
+    }
+
+    /// Whether an unpublished release of `range` would carry all its items, so that its readers need no commit.
+    pub fn is_transferable(&self, range: &KeyRange) -> bool {
+        self.is_readable_until_commit(range)
+            && range.iter_protected_ranges().all(|keys| {
+                let prefix =
+                    self.items.copy_recorded_prefix(&keys, MAX_UNPUBLISHED_BYTES, self.tick, self.settings);
+                prefix.map(omit_receipts).is_some_and(|prefix| prefix.keys == keys)
+            })
+    }
+
+    /// Whether only its changes may keep `range` from being restricted to `retained` at once, and it contains no unallocated inode.
+    fn is_unused(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.open_inodes.iter_locked(range).next().is_none()
             && !self.is_invalidating(range)
-            && !self.needs_commit(range, retained)
             && !self.operations.is_pinned_or_requested_again(range, retained)
             && !self.free_inodes.iter_ranges().any(|unallocated| unallocated.overlaps(range))
     }
 
     /// Returns `range` as an error unless another client can get it in `mode` at once.
     pub fn check_idle(&self, range: KeyRange, mode: LockMode) -> Result<IdleLock, KeyRange> {
-        if self.is_releasable(&range, get_retained_mode(mode)) {
+        let retained = get_retained_mode(mode);
+        if self.is_unused(&range, retained) && !self.needs_commit(&range, retained) {
             Ok(IdleLock { range, mode })
         } else {
             Err(range)
         }
+    }
+
+    /// Like `check_idle`, and also accepts what an unpublished release can transfer. Only for an answer to a reader.
+    pub fn check_transferable(&self, range: KeyRange, mode: LockMode) -> Result<IdleLock, KeyRange> {
+        self.check_idle(range, mode).or_else(|range| {
+            let is_accepted = mode == LockMode::Shared
+                && self.can_release_unpublished(&range)
+                && self.is_unused(&range, Some(mode))
+                && self.is_transferable(&range);
+            if is_accepted { Ok(IdleLock { range, mode }) } else { Err(range) }
+        })
     }
 
     /// Returns the ranges that can be released at once, and the others.

@@ -61,6 +61,8 @@ pub(crate) struct Misses {
     /// Another operation was using a shard, or has written a later time there.
     pub has_conflict: bool,
     pub needs_locks: bool,
+    /// The held ranges that the call must read through a view, and that have a mark.
+    pub unpublished_ranges: Vec<KeyRange>,
     /// When the client received the oldest revocation that blocks the operation.
     pub revocation_time: Option<Duration>,
     /// The number of inodes that the operation had allocated when there were no more.
@@ -340,12 +342,26 @@ impl<'a> Operation<'a> {
         Blocked
     }
 
+    /// Requests the held lock range `required` again if views may lack another client's changes of it.
+    pub(crate) fn require_view(&mut self, required: &KeyRange) -> Result<(), Blocked> {
+        if !self.state.locks.unpublished().has_mark(required) {
+            return Ok(());
+        }
+        if self.misses.unpublished_ranges.last() != Some(required) {
+            self.misses.unpublished_ranges.push(required.clone());
+        }
+        Err(self.mark_blocked())
+    }
+
     /// Adds a load through the view of the lock range `required`.
     fn add_view_load(
         &mut self,
         required: &KeyRange,
         create_load: impl FnOnce(Arc<ViewSlot>) -> Load,
     ) -> Blocked {
+        if self.require_view(required).is_err() {
+            return Blocked;
+        }
         self.misses.needs_loads = true;
         let slot = match self.state.items.views().get(required) {
             _ if self.misses.needs_locks => return Blocked,
@@ -494,9 +510,10 @@ impl<'a> Operation<'a> {
         }
         let State { locks, predictor, .. } = self.get_exclusive_state()?;
         let prefix = predictor.predict_name_loads(key);
-        Ok(prefix.map(|prefix| {
+        let names = prefix.map(|prefix| {
             locks.held().extend_readable_range(&required, &KeyRange::new(key.clone(), prefix.end))
-        }))
+        });
+        Ok(names.filter(|names| !locks.unpublished().has_mark(names)))
     }
 
     pub(crate) fn scan_values(

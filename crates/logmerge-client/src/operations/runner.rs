@@ -184,7 +184,12 @@ impl<'a> Runner<'a> {
         if let Some(allocated_count) = misses.exhausted_inode_count {
             state.prefetch_inode_group(allocated_count);
         }
-        if !misses.needs_locks {
+        if !misses.needs_locks && !misses.unpublished_ranges.is_empty() {
+            (context.requests.needs_view, context.requests.is_background) = (true, is_in_background());
+            let ranges = misses.unpublished_ranges.into_iter().take(MAX_REQUEST_LOCKS);
+            let locks = ranges.map(|range| (range, LockMode::Shared)).collect();
+            return state.request_locks(Some(operation_id), &context.requests, locks).map(Wait::Grant);
+        } else if !misses.needs_locks {
             return (!misses.loads.is_empty()).then_some(Wait::Loads(Some(operation_id), misses.loads));
         }
         // The shard lets requests pass one whose revocation is overdue. New grants would then keep that range

@@ -52,7 +52,9 @@ impl Operation<'_> {
             let (key, lock_range) =
                 (Key::new(sibling, fields.kind, fields.suffix), KeyRange::for_attributes(sibling));
             match state.items.get(&Changes::new(), &key, state.process.tick()) {
-                None if state.locks.held().is_held(&lock_range, LockMode::Shared) => {
+                None if state.locks.held().is_held(&lock_range, LockMode::Shared)
+                    && !state.locks.unpublished().has_mark(&lock_range) =>
+                {
                     loads.push(Load::Sibling { key, slot: state.get_view_slot(&lock_range), reads_blocks })
                 }
                 Some(Some(value)) if reads_blocks => cached_chunks.push(value.into_chunk()),

@@ -47,6 +47,8 @@ struct OfferBuilder<'a> {
     view: LockView<'a>,
     history: &'a mut OfferHistory,
     required: &'a KeyRange,
+    /// The requester only reads, and gets the items of the offers.
+    is_for_reader: bool,
     offers: Vec<IdleLock>,
     walked_directory: Option<InodeNumber>,
 }
@@ -86,7 +88,8 @@ impl OfferBuilder<'_> {
         if !is_first && !view.locks.held().exceeds_mode(range, retained) {
             return true;
         }
-        view.check_idle(range.clone(), mode).map(|lock| self.offers.push(lock)).is_ok()
+        let check = if self.is_for_reader { LockView::check_transferable } else { LockView::check_idle };
+        check(&view, range.clone(), mode).map(|lock| self.offers.push(lock)).is_ok()
     }
 
     /// A client that keeps writing in a large directory offers it once, since it would have to take it back each time.
@@ -172,7 +175,10 @@ impl OfferBuilder<'_> {
         if footprint.children.is_none() && self.view.items.has_uncommitted_changes(self.required) {
             let range = KeyRange::for_directory(directory);
             let mut entries = self.view.list_cached_entries(directory, &range, MAX_SMALL_DIRECTORY_ENTRIES);
-            entries.retain(|(name, _)| !self.view.items.has_open_change(name));
+            entries.retain(|(name, _)| {
+                self.view.check_transferable(KeyRange::for_key(name.clone()), LockMode::Shared).is_ok()
+                    || !self.view.items.has_open_change(name)
+            });
             entries.sort_unstable_by_key(|(_, entry)| entry.inode);
             for (name, _) in entries.into_iter().rev().take(NEWEST_ENTRY_COUNT) {
                 self.add_entry_offers(&KeyRange::for_key(name), LockMode::Shared);
@@ -249,8 +255,14 @@ impl OfferHistory {
     /// Chooses what to release together with the required range of `revocation`.
     pub(super) fn choose_offers(&mut self, view: LockView<'_>, revocation: &Revocation) -> Offers {
         let Revocation { required, requester, .. } = revocation;
-        let mut builder =
-            OfferBuilder { view, history: self, required, offers: Vec::new(), walked_directory: None };
+        let mut builder = OfferBuilder {
+            view,
+            history: self,
+            required,
+            is_for_reader: requester.is_some() && revocation.retained == Some(LockMode::Shared),
+            offers: Vec::new(),
+            walked_directory: None,
+        };
         match required.start.parse_fields() {
             Some(fields) if required.is_single_name() => builder.add_name_offers(fields.inode, revocation),
             Some(KeyFields { inode, kind: KeyKind::DirectoryEntry, .. }) if requester.is_some() => {

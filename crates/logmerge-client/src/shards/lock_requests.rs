@@ -33,6 +33,7 @@ pub(crate) struct LockWait {
     parts: SmallVec<[Part; 1]>,
     is_sequential: bool,
     is_background: bool,
+    needs_view: bool,
     /// `None` if granted parts are not pinned, or no longer.
     pin_timeout: Option<Duration>,
     first_grant_time: Option<Duration>,
@@ -86,6 +87,7 @@ impl Shards {
             parts,
             is_sequential: history.is_starving(),
             is_background: history.is_background,
+            needs_view: history.needs_view,
             pin_timeout,
             first_grant_time: None,
         })
@@ -132,12 +134,13 @@ impl Shards {
 
     fn send_part(&mut self, wait_id: WaitId, part_index: usize, ticks: &mut Ticks, metrics: &ClientMetrics) {
         let wait = self.lock_waits.get_mut(&wait_id).expect("the caller has the wait");
-        let is_background = wait.is_background;
+        let &mut LockWait { is_background, needs_view, .. } = wait;
         let &mut Part { shard_id, ticket, ref mut locks, .. } = &mut wait.parts[part_index];
         let locks = if wait.pin_timeout.is_some() { locks.clone() } else { std::mem::take(locks) };
         metrics.lock_requests.inc();
         let request_id = ticks.advance();
-        let message = ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background };
+        let message =
+            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background, needs_view };
         self.send_request(shard_id, request_id, ShardRequest::Locks(wait_id), message);
     }
 

@@ -89,6 +89,7 @@ impl Shards {
             open_inodes,
             time,
             awaited_transaction,
+            unpublished,
             grant_count: _,
         } = release;
         let (map, mut parts) = (&self.map, BTreeMap::<ShardId, Release>::new());
@@ -99,6 +100,9 @@ impl Shards {
             for (shard_id, range) in map.split_range(range) {
                 parts.entry(shard_id).or_default().ranges.push((range, *retained));
             }
+        }
+        for (shard_id, range) in unpublished.iter().flat_map(|range| map.split_range(range)) {
+            parts.entry(shard_id).or_default().unpublished.push(range);
         }
         for Transfer { range: whole_range, mode, mut contents } in transfers {
             for (shard_id, range) in map.split_range(&whole_range) {

@@ -9,7 +9,7 @@ use tokio::sync::oneshot;
 use super::State;
 use crate::commit::PendingRecord;
 use crate::delivery::Delivery;
-use crate::items::{FrozenTransaction, TransactionHandle};
+use crate::items::{Durability, FrozenTransaction, TransactionHandle};
 use crate::session::PendingRequest;
 
 impl State {
@@ -138,6 +138,7 @@ impl State {
             unreadable.iter().for_each(|range| self.items.discard_range(range));
             self.signals.state_changed.notify_waiters();
         }
+        self.finish_unpublished_releases();
         self.answer_revocations();
         for transaction in transactions {
             self.predictor.record_commit(&transaction.changes);
@@ -145,10 +146,11 @@ impl State {
         }
     }
 
-    /// Starts the commit of the new names in `directory`, so that it overlaps the rest of another client's path walk.
-    pub fn commit_for_walker(&mut self, directory: InodeNumber) {
-        if self.items.has_open_values(&KeyRange::for_kind(directory, KeyKind::DirectoryEntry)) {
-            self.request_commit();
+    /// Makes the new names in `directory` durable, so that this overlaps the rest of another client's path walk.
+    pub fn sync_for_walker(&mut self, directory: InodeNumber) {
+        let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+        if self.items.has_open_values(&names) && self.items.get_durability(&names) == Durability::Volatile {
+            self.request_sync();
         }
     }
 }

@@ -50,7 +50,7 @@ impl State {
                     reply.send(are_intact).ok();
                 }
             }
-            ServerLockMessage::DirectoryWalked(directory) => self.commit_for_walker(directory),
+            ServerLockMessage::DirectoryWalked(directory) => self.sync_for_walker(directory),
         }
     }
 
@@ -73,7 +73,7 @@ impl State {
         Some(self.shards.send_lock_requests(wait, operation_id, &mut self.process.ticks, &self.metrics))
     }
 
-    /// Returns the view slot of the lock range `required`, which must be readable.
+    /// Returns the view slot of the lock range `required`, which must be readable and have no mark.
     pub fn get_view_slot(&mut self, required: &KeyRange) -> Arc<ViewSlot> {
         if let Some(slot) = self.items.views().get(required) {
             return slot.clone();
@@ -81,10 +81,18 @@ impl State {
         let range = self.locks.held().extend_readable_range(required, &get_view_bounds(required));
         let slot = Arc::new(ViewSlot { range, view: OnceCell::new(), created_tick: self.advance_tick() });
         self.items.views_mut().insert(&slot.range, slot.clone());
+        for marked in self.locks.unpublished().iter_marked_ranges(&slot.range) {
+            assert!(
+                !marked.overlaps(required),
+                "a view of an unpublished range is needed (range={required:?})"
+            );
+            self.items.views_mut().remove_range(&marked);
+        }
         slot
     }
 
     pub(super) fn add_granted_lock(&mut self, range: &KeyRange, mode: LockMode) {
+        self.locks.unpublished_mut().remove_marks(range);
         if self.locks.add_lock(range, mode) {
             self.predictor.record_new_lock(range, mode);
         }
@@ -106,8 +114,9 @@ impl State {
         let mut slot = None;
         for (range, mode) in &grant.locks {
             // Replacing the view of a range that is already readable would discard the loads in progress.
-            let needs_view =
-                mode.includes(LockMode::Shared) && !self.locks.held().is_held(range, LockMode::Shared);
+            let needs_view = mode.includes(LockMode::Shared)
+                && (!self.locks.held().is_held(range, LockMode::Shared)
+                    || self.locks.unpublished().has_mark(range));
             if needs_view && !self.shards.has_own_commits(&view, range) {
                 // The first read requests a newer view.
                 self.items.views_mut().remove_range(range);
@@ -123,6 +132,10 @@ impl State {
 
         let range_count = grant.locks.len() + grant.transfers.len();
         grant.transfers.into_iter().for_each(|transfer| self.apply_transfer(transfer));
+        for mark in grant.unpublished {
+            self.items.views_mut().remove_range(&mark.range);
+            self.locks.unpublished_mut().add_mark(mark);
+        }
         self.locks.add_open_elsewhere(grant.open_elsewhere);
         if grant.is_loan && grant.request_id == 0 {
             // The name may have arrived first, from another shard, and its operation has then requested the inode.

@@ -20,7 +20,7 @@ impl State {
                     let exclusive =
                         ranges.filter(|range| self.locks.held().exceeds_mode(range, Some(LockMode::Shared)));
                     let offers = Vec::from_iter(exclusive.map(|range| (range.clone(), LockMode::Exclusive)));
-                    let transfers = self.build_transfers(&offers);
+                    let transfers = self.build_transfers(&offers, &[]);
                     self.release_voluntarily(locks, transfers);
                 }
                 Some(PeriodAction::Reclaim(ranges)) => self.shards.reclaim_locks(&ranges),
@@ -52,7 +52,10 @@ impl State {
 
     pub(super) fn release_locks(&mut self, revoking_shard_id: Option<ShardId>, mut release: Release) {
         for restriction in &release.ranges {
-            if self.get_lock_view().releases_changes(&restriction.0, restriction.1) {
+            if restriction.1 == Some(LockMode::Shared) && release.unpublished.contains(&restriction.0) {
+                self.metrics.unpublished_releases.inc();
+                self.locks.unpublished_mut().add_release(&restriction.0);
+            } else if self.get_lock_view().releases_changes(&restriction.0, restriction.1) {
                 self.metrics.early_releases.inc();
                 // Waiting for the last record makes releases take effect in the order of their transactions.
                 let record = self
@@ -65,6 +68,14 @@ impl State {
             }
         }
         self.send_release(revoking_shard_id, release);
+    }
+
+    /// Tells the shards which marks have become needless. Call it when a commit has finished.
+    pub(super) fn finish_unpublished_releases(&mut self) {
+        let ranges =
+            self.locks.unpublished_mut().take_releases(|range| !self.items.has_uncommitted_changes(range));
+        let ranges = ranges.into_iter().map(|range| (range, Some(LockMode::Exclusive))).collect();
+        self.shards.queue_release(Release { ranges, ..Release::default() }, None);
     }
 
     /// Call it after the report on a new stream.

@@ -1,11 +1,16 @@
 //! Takes each revocation through its phases, and answers it.
 
+use std::cell::LazyCell;
+
 use logmerge_format::{InodeNumber, KeyRange};
-use logmerge_rpc::messages::{LockMode, Prefetch, Release, Revocation, ShardId};
+use logmerge_rpc::messages::{
+    Likelihood, LockMode, MAX_PREFETCHED_INODES, Prefetch, Release, Revocation, ShardId, get_child_range,
+};
 
 use super::State;
 use crate::contexts::OperationContext;
-use crate::keys::{get_retained_mode, is_permitted};
+use crate::items::Durability;
+use crate::keys::{get_retained_mode, get_spanned_inodes, is_permitted};
 use crate::locks::{IdleLock, LockView, PendingRevocation, RevocationPhase};
 use crate::prefetch::Offers;
 
@@ -103,17 +108,51 @@ impl State {
             self.signals.state_changed.notify_waiters();
             return Some(RevocationPhase::InvalidatingPages);
         }
+        let view = self.get_lock_view();
         if pending.is_transient {
-            // An early release can have left a shared lock on changes whose commit has not finished.
-            let view = self.get_lock_view();
-            let needs_commit = self.iter_shared_parts(required).any(|part| view.needs_commit(&part, None));
-            return needs_commit.then_some(RevocationPhase::AwaitingCommit);
+            // An early or unpublished release can have left a shared lock on changes whose commit has not finished.
+            let dirty_parts =
+                Vec::from_iter(self.iter_shared_parts(required).filter(|part| view.needs_commit(part, None)));
+            if dirty_parts.iter().any(|part| self.items.has_open_changes(part)) {
+                self.request_commit();
+            }
+            return (!dirty_parts.is_empty()).then_some(RevocationPhase::AwaitingCommit);
         }
-        let needs_commit = self.get_lock_view().needs_commit(required, retained);
-        if needs_commit && self.items.has_open_changes(required) {
-            self.request_commit();
+        if !view.needs_commit(required, retained) {
+            return None;
         }
-        needs_commit.then_some(RevocationPhase::AwaitingCommit)
+        if !self.is_record_sufficient(&pending.revocation) {
+            if self.items.has_open_changes(required) {
+                tracing::trace!(revocation = ?pending.revocation, "revocation needs a commit");
+                self.request_commit();
+            }
+        } else if view.can_release_unpublished(required) {
+            return None;
+        } else if self.items.get_durability(required) == Durability::Volatile {
+            self.request_sync();
+        }
+        Some(RevocationPhase::AwaitingCommit)
+    }
+
+    /// Whether the requester can probably do with an unpublished release. Otherwise it would wait for a record and then for a commit.
+    fn is_record_sufficient(&self, revocation: &Revocation) -> bool {
+        let (&Revocation { ref required, retained, requester, prefetch, .. }, view) =
+            (revocation, self.get_lock_view());
+        let footprint = prefetch.select_footprint(true);
+        let expects_change = footprint.change == Likelihood::High
+            || [footprint.siblings, footprint.children].contains(&Some(LockMode::Exclusive));
+        let are_inodes_transferable = || {
+            let directory = *get_spanned_inodes(required).start();
+            view.list_cached_entries(directory, required, MAX_PREFETCHED_INODES).iter().all(|(_, entry)| {
+                let inode = get_child_range(entry, LockMode::Shared);
+                !self.items.has_uncommitted_changes(&inode) || view.is_transferable(&inode)
+            })
+        };
+        retained == Some(LockMode::Shared)
+            && requester.is_some()
+            && !expects_change
+            && view.is_transferable(required)
+            && are_inodes_transferable()
     }
 
     fn iter_shared_parts<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
@@ -140,18 +179,41 @@ impl State {
         let Offers { transferred, released: others, walked_directory } =
             predictor.choose_offers(view, pending, released);
         if let Some(directory) = walked_directory {
-            self.commit_for_walker(directory);
+            self.sync_for_walker(directory);
         }
         let mut offers = vec![(released.clone(), retained.unwrap_or(LockMode::Exclusive))];
         offers.extend(transferred.into_iter().map(IdleLock::into_parts));
-        let transfers = if recipient.is_some() { self.build_transfers(&offers) } else { Vec::new() };
+        let unpublished = self.choose_unpublished_ranges(&offers, &pending.revocation);
+        // Together the two modes would leave this client no lock.
+        offers.retain(|(range, mode)| {
+            *mode != LockMode::ConcurrentWrite || !unpublished.iter().any(|shared| shared.overlaps(range))
+        });
+        let transfers =
+            if recipient.is_some() { self.build_transfers(&offers, &unpublished) } else { Vec::new() };
         offers.extend(others.into_iter().map(IdleLock::into_parts));
         let ranges = offers.into_iter().map(|(range, mode)| (range, get_retained_mode(mode))).collect();
         let revocation_id = Some(revocation_id);
         self.release_locks(
             Some(pending.shard_id),
-            Release { revocation_id, recipient, ranges, transfers, ..Release::default() },
+            Release { revocation_id, recipient, ranges, transfers, unpublished, ..Release::default() },
         );
+    }
+
+    /// An early release is possible for the other `offers` with changes, and delays the whole answer until its commit.
+    fn choose_unpublished_ranges(
+        &self,
+        offers: &[(KeyRange, LockMode)],
+        revocation: &Revocation,
+    ) -> Vec<KeyRange> {
+        let (view, is_record_sufficient) =
+            (self.get_lock_view(), LazyCell::new(|| self.is_record_sufficient(revocation)));
+        let unpublished = offers.iter().filter(|(range, mode)| {
+            *mode == LockMode::Shared
+                && view.can_release_unpublished(range)
+                && (view.needs_commit(range, Some(*mode))
+                    || *is_record_sufficient && view.is_transferable(range))
+        });
+        unpublished.map(|(range, _)| range.clone()).collect()
     }
 
     /// Resumes the operations that wait for locks which another grant has since provided. Their requests may be

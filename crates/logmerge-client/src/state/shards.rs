@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use logmerge_format::InodeNumber;
+use logmerge_format::{ClientId, InodeNumber};
 use logmerge_rpc::messages::{
     ClientReport, HostId, RequestId, ServerShardMessage, ShardId, ShardKeys, ShardMap, StreamStart,
 };
@@ -28,7 +28,7 @@ impl State {
                 continue;
             }
             let keys = map.get_keys(shard.id);
-            let report = self.build_report(&keys);
+            let report = self.build_report(client_id, &keys);
             let start = Box::new(StreamStart { client_id, stream_number: self.advance_tick(), report });
             self.shards.open_stream(shard.id, shard.host.id, start);
             self.metrics.shard_streams.inc();
@@ -38,7 +38,7 @@ impl State {
         self.signals.state_changed.notify_waiters();
     }
 
-    fn build_report(&mut self, keys: &ShardKeys) -> ClientReport {
+    fn build_report(&mut self, client_id: ClientId, keys: &ShardKeys) -> ClientReport {
         let is_in_shard = |inode: &InodeNumber| keys.contains_inode(*inode);
 
         let report = ClientReport {
@@ -52,7 +52,7 @@ impl State {
                 .collect(),
             time: self.process.hybrid_clock.get_latest_time(),
             fenced_client_id: self.process.replay_gate.fenced_client_id(),
-            ..self.locks.build_report(keys)
+            ..self.locks.build_report(client_id, keys)
         };
         self.process.open_inodes.mark_reported(&report.open_inodes);
         report

@@ -1,33 +1,27 @@
 //! The cached items that a release passes on, so that the next holder reads no store.
 //!
 //! They are copied from the cache of committed items, under a readable lock whose changes have committed when the release
-//! takes effect. So they are what a view would give (I4) and cannot be lost (P6).
+//! takes effect. So they are what a view would give (I4) and cannot be lost (P6). An unpublished release adds the changes of
+//! acknowledged intent records, which a commit or a seal will publish.
 
-use logmerge_format::{AppendReceipt, Key, KeyKind, KeyRange};
+use logmerge_format::KeyRange;
 use logmerge_rpc::messages::{ItemRange, LockMode, MAX_PREFETCHED_INODES, MAX_TRANSFER_BYTES, Transfer};
 
 use super::State;
-use crate::items::validate_value;
-use crate::keys::{join_ranges, parse_item_key};
+use crate::items::{omit_receipts, validate_value};
+use crate::keys::join_ranges;
 
 /// Items of a commit record that one transferred range may contain.
 const MAX_RECORD_ITEMS: usize = 512;
 
-/// Ends `contents` before the receipts of a shared log, which its many readers do not need.
-fn omit_receipts(mut contents: ItemRange) -> ItemRange {
-    let is_receipt = |key: &Key| {
-        key.kind() == Some(KeyKind::Xattr)
-            && AppendReceipt::build_key_range(parse_item_key(key).inode).contains(key)
-    };
-    if let Some(index) = contents.items.iter().position(|(key, _)| is_receipt(key)) {
-        contents.keys.end = contents.items.split_off(index).swap_remove(0).0;
-    }
-    contents
-}
-
 impl State {
-    /// Returns the held parts of `offers` with their items. The readable ones have no changes but those of pending records.
-    pub(super) fn build_transfers(&mut self, offers: &[(KeyRange, LockMode)]) -> Vec<Transfer> {
+    /// Returns the held parts of `offers` with their items. The readable ones have no changes but those of pending records,
+    /// unless they are among `unpublished`.
+    pub(super) fn build_transfers(
+        &mut self,
+        offers: &[(KeyRange, LockMode)],
+        unpublished: &[KeyRange],
+    ) -> Vec<Transfer> {
         let mut transfers = Vec::new();
         for &(ref range, mode) in offers {
             let parts = self.locks.held().iter_held(range).take(MAX_PREFETCHED_INODES);
@@ -41,12 +35,15 @@ impl State {
         for get_keys in [|range: &KeyRange| Some(range.clone()), KeyRange::get_locked_data_range] {
             for transfer in transfers.iter_mut().filter(|transfer| transfer.mode.includes(LockMode::Shared)) {
                 let Some(keys) = get_keys(&transfer.range) else { continue };
-                let keys = self.cache_record_items(keys);
                 // Halving leaves space for the later transfers.
-                let prefix = self
-                    .items
-                    .copy_committed_prefix(&keys, remaining_bytes / 2, self.process.tick())
-                    .map(omit_receipts);
+                let (limit_bytes, tick) = (remaining_bytes / 2, self.process.tick());
+                let prefix = if unpublished.iter().any(|range| range.contains_range(&transfer.range)) {
+                    self.items.copy_recorded_prefix(&keys, limit_bytes, tick, &self.environment.settings)
+                } else {
+                    let keys = self.cache_record_items(keys);
+                    self.items.copy_committed_prefix(&keys, limit_bytes, tick)
+                };
+                let prefix = prefix.map(omit_receipts);
                 remaining_bytes -= prefix.as_ref().map_or(0, ItemRange::size_bytes);
                 transfer.contents.extend(prefix);
             }

@@ -3,10 +3,10 @@
 use bytes::Bytes;
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, InodeNumber, Key, KeyRange, Sequence};
+use logmerge_format::{ClientId, FieldSince, HybridTime, InodeNumber, Key, KeyRange, Sequence};
 use serde::{Deserialize, Serialize};
 
-use super::{Prefetch, RequestId, View};
+use super::{Prefetch, RequestId, ShardKeys, View};
 
 /// The queue position of an operation. The leader assigns it at the operation's first request; lower is served
 /// first. It is valid on one stream.
@@ -58,7 +58,7 @@ pub struct LockSpec {
 /// The limit on the sum of [`ItemRange::size_bytes`] in one release or grant.
 pub const MAX_TRANSFER_BYTES: usize = 128 << 10;
 
-/// Every committed item of `keys`, in key order.
+/// Every durable item of `keys`, in key order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ItemRange {
     pub keys: KeyRange,
@@ -108,6 +108,20 @@ pub struct Transfer {
     pub contents: Vec<ItemRange>,
 }
 
+/// A lock range whose newest items may be only in intent records, so that views lack them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnpublishedRange {
+    pub range: KeyRange,
+    /// At most one of them has yet to commit its changes of `range`.
+    pub writer_ids: Vec<ClientId>,
+}
+
+impl UnpublishedRange {
+    pub fn clip_to_shard(&self, keys: &ShardKeys) -> Option<Self> {
+        Some(Self { range: keys.clip_range(&self.range)?, writer_ids: self.writer_ids.clone() })
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Grant {
     /// 0 in the answer to `ReclaimLocks`, and for the `recipient` of a release.
@@ -135,6 +149,10 @@ pub struct Grant {
     /// The highest committed sequence. The client stamps above it.
     pub max_sequence: Sequence,
     pub time: HybridTime,
+    /// The parts of the shared `locks` and `transfers` that the client must not read through any view, until a later grant
+    /// has them without this mark.
+    #[serde(with = "FieldSince::<5>")]
+    pub unpublished: Vec<UnpublishedRange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,7 +163,8 @@ pub struct Revocation {
     pub desired: KeyRange,
     /// The strongest mode that the holder may keep.
     pub retained: Option<LockMode>,
-    /// The client to which the holder may offer transfers. `None` if the range has many holders.
+    /// The client to which the holder may offer transfers. `None` if the range has many holders, or if the requester needs a view.
+    /// The holder then commits its changes of the range.
     pub requester: Option<ClientId>,
     pub prefetch: Prefetch,
 }
@@ -169,6 +188,11 @@ pub struct Release {
     pub time: HybridTime,
     /// Unless 0, this release and the later ones take effect only when a record with at least this number has applied.
     pub awaited_transaction: u64,
+    /// The parts of `ranges` whose changes are durable but not committed. The client keeps a shared lock on them until that commit.
+    /// Its changes of all other parts are committed when the release takes effect, except those of a directory time that it has
+    /// not listed here before and may still write.
+    #[serde(with = "FieldSince::<5>")]
+    pub unpublished: Vec<KeyRange>,
 }
 
 /// Locks that a client has released early. It holds them unless a record with at least that number has applied.
@@ -190,6 +214,9 @@ pub enum ClientLockMessage {
         locks: Vec<LockSpec>,
         /// No call waits for the operation, so the holders get no deadline.
         is_background: bool,
+        /// The required ranges are to be granted without an [`UnpublishedRange`], also those that the client holds.
+        #[serde(with = "FieldSince::<5>")]
+        needs_view: bool,
     },
     /// Asks for exclusive locks on those of `ranges` that nobody else holds or waits for. Answered by a `Grant`
     /// that lists them as transfers, and that may be delayed until the next message.

@@ -6,9 +6,10 @@
 //!    revocations.
 //! 3. A release carries a Raft index that includes its client's commits of those keys, and a report or a request for a view the
 //!    highest that the client has seen. The host reaches it first, so a view includes the commits of all previous holders.
-//! 4. A release of changed items follows the outcome of their commit, or names the record that must apply first.
+//! 4. A release of changed items follows the outcome of their commit, or names the record that must apply first, or marks
+//!    them unpublished.
 
-use logmerge_format::{ClientId, HybridTime, InodeNumber, KeyRange};
+use logmerge_format::{ClientId, FieldSince, HybridTime, InodeNumber, KeyRange};
 use serde::{Deserialize, Serialize};
 
 use super::*;
@@ -25,6 +26,9 @@ pub struct ClientReport {
     /// The previous id of the process, while it replays that one's changes.
     pub fenced_client_id: Option<ClientId>,
     pub time: HybridTime,
+    /// The marks of the client's own releases until their commit, and those that grants have put on `locks`.
+    #[serde(with = "FieldSince::<5>")]
+    pub unpublished: Vec<UnpublishedRange>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -59,7 +59,8 @@ impl Evaluation<'_> {
         // A revocation also ends unanswered, when its holder reconnects or is fenced. The flush then starts again.
         if let Some(lock) = request.locks.first().filter(|_| request.unanswered_flush_count != Some(0)) {
             let partition = self.partitions.get_for_range(&lock.required);
-            let holder_ids = partition.list_conflicting_holders(waiter.stream.client_id, lock);
+            let mut holder_ids = partition.list_conflicting_holders(waiter.stream.client_id, lock);
+            partition.add_awaited_writers(waiter.stream.client_id, lock, true, &mut holder_ids);
             for &holder_id in &holder_ids {
                 let pending = PendingRevocation::for_request(waiter, lock, self.table.get_time());
                 self.table.send_revocation(partition, holder_id, pending, lock, None);

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, Weak};
 
-use logmerge_format::{InodeNumber, KeyKind, KeyRange};
+use logmerge_format::{ClientId, InodeNumber, KeyKind, KeyRange};
 use logmerge_rpc::messages::{LockMode, LockSpec};
 
 use super::grant::GrantBuilder;
@@ -93,13 +93,18 @@ impl<'a> Evaluation<'a> {
             unlocked_time.is_none()
         });
 
-        waiter.is_passable.store(request.is_unlocked_read, Ordering::Relaxed);
-        let ordered_locks = request.locks.iter().filter(|_| !request.is_unlocked_read);
+        // An older request may be waiting for the invalidation of a page whose read needs this view.
+        let is_view_request =
+            request.needs_view && request.locks.iter().all(|lock| self.is_held_shared(client_id, lock));
+        let is_ordered = !request.is_unlocked_read && !is_view_request;
+        waiter.is_passable.store(!is_ordered, Ordering::Relaxed);
+        let ordered_locks = request.locks.iter().filter(|_| is_ordered);
         let predecessors = ordered_locks.filter_map(|lock| self.find_predecessor(waiter, lock));
         let blocker_count = if let Some(predecessor) = predecessors.max_by_key(|other| other.id) {
             predecessor.dependents.lock().push(Arc::downgrade(waiter));
             1
         } else if !request.has_joined_writer_query
+            && !is_view_request
             && request.locks.iter().any(|lock| self.join_writer_query(waiter, lock))
         {
             request.has_joined_writer_query = true;
@@ -111,8 +116,9 @@ impl<'a> Evaluation<'a> {
             for lock in &mut request.locks {
                 self.partitions.get_for_range(&lock.required).get_policy(client_id).restrict_prefetch(lock);
             }
-            let asks_for_offers = !std::mem::replace(&mut request.has_revoked, true);
-            request.locks.iter().map(|lock| self.revoke_conflicts(waiter, lock, asks_for_offers)).sum()
+            let asks_for_offers = !std::mem::replace(&mut request.has_revoked, true) && !request.needs_view;
+            let revoke = |lock| self.revoke_conflicts(waiter, lock, asks_for_offers, request.needs_view);
+            request.locks.iter().map(revoke).sum()
         };
 
         if blocker_count == 0 {
@@ -129,6 +135,15 @@ impl<'a> Evaluation<'a> {
             self.unblocked.flush_writer_queries(self.table, self.partitions.get_for_range(&lock.required));
         }
         *waiter.request.lock() = request;
+    }
+
+    fn is_held_shared(&mut self, client_id: ClientId, lock: &LockSpec) -> bool {
+        lock.mode == LockMode::Shared
+            && self.partitions.get_for_range(&lock.required).holders.is_held(
+                client_id,
+                &lock.required,
+                lock.mode,
+            )
     }
 
     /// The youngest of the older requests that conflict with `lock`.
@@ -155,11 +170,19 @@ impl<'a> Evaluation<'a> {
 
     /// Makes `waiter` depend on a revocation from each conflicting holder and, if it `asks_for_offers`, on an optional one
     /// from each holder that conflicts only with the footprint of `lock`. Returns their number.
-    fn revoke_conflicts(&mut self, waiter: &Arc<Waiter>, lock: &LockSpec, asks_for_offers: bool) -> usize {
+    fn revoke_conflicts(
+        &mut self,
+        waiter: &Arc<Waiter>,
+        lock: &LockSpec,
+        asks_for_offers: bool,
+        needs_view: bool,
+    ) -> usize {
         let (client_id, partition) = (waiter.stream.client_id, self.partitions.get_for_range(&lock.required));
         let mut holder_ids = partition.list_conflicting_holders(client_id, lock);
         let retained = get_retained_mode(lock);
-        let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS).then_some(client_id);
+        let needs_commit =
+            partition.add_awaited_writers(client_id, lock, needs_view, &mut holder_ids) || needs_view;
+        let requester = (holder_ids.len() <= MAX_TRANSFERRING_HOLDERS && !needs_commit).then_some(client_id);
         let conflict_count = holder_ids.len();
         let policy = partition.get_policy(client_id);
         if let Some((range, mode)) = policy.find_expected_lock(lock).filter(|_| asks_for_offers) {

@@ -60,8 +60,15 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
     /// No other client holds a lock that conflicts with `request`.
     pub fn grant_request(mut self, ticket: Ticket, request: PendingRequest) {
         self.grant.is_time_exact = request.unanswered_flush_count.is_some();
-        let PendingRequest { request_id, mut locks, unlocked_times, offered_locks, transient_ranges, .. } =
-            request;
+        let PendingRequest {
+            request_id,
+            mut locks,
+            unlocked_times,
+            offered_locks,
+            transient_ranges,
+            needs_view,
+            ..
+        } = request;
         let client_id = self.stream.client_id;
         (self.grant.request_id, self.grant.ticket) = (request_id, ticket);
         for time in
@@ -75,6 +82,15 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
         }
         self.grant.unlocked_times = unlocked_times;
         self.grant.is_loan = !offered_locks.is_empty();
+        locks.retain(|LockSpec { required, mode, .. }| {
+            // The view is all that such a request lacks.
+            let is_held = needs_view
+                && self.partitions.get_for_range(required).holders.is_held(client_id, required, *mode);
+            if is_held {
+                self.add_lock(required.clone(), *mode, false);
+            }
+            !is_held
+        });
         locks.retain(|lock| {
             let partition = self.partitions.get_for_range(&lock.required);
             // The release that answers a revocation may be in transit, so such a range is granted again.
@@ -262,7 +278,9 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
                     if was_readable { &mut { self.remaining_bytes } } else { &mut self.remaining_bytes };
                 contents = partition.item_cache.copy_items(&range, remaining_bytes);
             }
-            if mode != LockMode::Shared {
+            if mode == LockMode::Shared {
+                self.grant.unpublished.extend(partition.unpublished.iter_marks(client_id, &range));
+            } else {
                 partition.item_cache.remove_items(&range);
             }
             let items = contents.iter().flat_map(|contents| &contents.items);

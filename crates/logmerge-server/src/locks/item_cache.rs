@@ -1,6 +1,6 @@
-//! The committed items that releases have brought, which grants pass on so that their clients read no store.
+//! The durable items that releases have brought, which grants pass on so that their clients read no store.
 //!
-//! Invariant: no client holds a writable lock on a cached key. The items of a release were committed and current under
+//! Invariant: no client holds a writable lock on a cached key. The items of a release were durable and current under
 //! its locks, and an item changes only under a writable lock, so every cached item is current.
 //!
 //! The exception is the discard of a lost tree node. It ends with a fence of all clients, and a shard clears its caches
@@ -180,6 +180,11 @@ impl ItemCache {
         self.ranges.overlapping(keys.to_std_range()).filter_map(|(cached, history)| {
             Some((KeyRange::new(cached.start.clone(), cached.end.clone()).intersect(keys)?, *history))
         })
+    }
+
+    /// Whether every item that `lock_range` protects is cached.
+    pub fn has_all_items(&self, lock_range: &KeyRange) -> bool {
+        lock_range.iter_protected_ranges().all(|keys| self.ranges.gaps(&keys.to_std_range()).next().is_none())
     }
 
     /// Returns `None` if `name` is not cached, and `Some(None)` if it is absent.

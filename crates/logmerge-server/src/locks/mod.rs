@@ -23,6 +23,7 @@ mod stream;
 mod table;
 #[cfg(test)]
 mod tests;
+mod unpublished;
 
 pub(crate) use advisory::{AdvisoryRequest, AdvisoryTable};
 pub(crate) use fenced_locks::Successor;

@@ -22,6 +22,7 @@ use super::policy::GrantPolicy;
 use super::queue::{Dependents, WaitQueue, Waiter};
 use super::reports::PendingReports;
 use super::reservation::Reservation;
+use super::unpublished::UnpublishedRanges;
 
 pub(crate) const PARTITION_COUNT: usize = u64::BITS as usize;
 /// About 100 µs in all. A partition is locked for a few microseconds, and waking a thread can take 50.
@@ -107,6 +108,7 @@ impl PendingRevocation {
 pub(super) struct Partition {
     pub holders: Holders,
     pub item_cache: ItemCache,
+    pub unpublished: UnpublishedRanges,
     pub pending_reports: PendingReports,
     pub reservation: Reservation,
     pub fenced_ranges: FencedRanges,
@@ -162,6 +164,7 @@ impl Partitions {
         let create_partition = |index| Partition {
             holders: Holders::default(),
             item_cache: item_cache.share_capacity(),
+            unpublished: UnpublishedRanges::default(),
             pending_reports: PendingReports::default(),
             reservation: Reservation::default(),
             fenced_ranges: FencedRanges::new(settings.lease),

@@ -47,6 +47,8 @@ pub(super) type Dependents = SmallVec<[Weak<Waiter>; 2]>;
 pub(super) struct PendingRequest {
     pub request_id: RequestId,
     pub locks: Vec<LockSpec>,
+    /// The request waits for the commit of the unpublished changes in its ranges.
+    pub needs_view: bool,
     pub unlocked_times: Vec<InodeNumber>,
     /// What holders have released for this request beyond its required ranges.
     pub offered_locks: Vec<(KeyRange, LockMode)>,

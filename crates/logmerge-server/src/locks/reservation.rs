@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyRange};
-use logmerge_rpc::messages::{ClientReport, LockMode};
+use logmerge_rpc::messages::{ClientReport, LockMode, UnpublishedRange};
 use logmerge_runtime::HashSet;
 use rangemap::RangeSet;
 
@@ -92,7 +92,7 @@ impl LockTable {
         self.remove_client(UNREPORTED_CLIENTS);
     }
 
-    /// The locks and open inodes of each of `client_ids`. All streams are closed.
+    /// The locks, marks and open inodes of each of `client_ids`. All streams are closed.
     pub fn build_reports(&self, client_ids: &[ClientId]) -> BTreeMap<ClientId, ClientReport> {
         // A thread that saw an open stream may still be adding locks, also to partitions below those that it has locked.
         self.partitions.lock_each().for_each(drop);
@@ -102,6 +102,13 @@ impl LockTable {
             for (client_id, range, mode) in partitions.get_for_index(index).holders.list_locks(client_ids) {
                 if let Some(report) = reports.get_mut(&client_id) {
                     report.locks.push((range, mode));
+                }
+            }
+            for (client_id, range) in
+                partitions.get_for_index(index).unpublished.list_writer_marks(client_ids)
+            {
+                if let Some(report) = reports.get_mut(&client_id) {
+                    report.unpublished.push(UnpublishedRange { range, writer_ids: vec![client_id] });
                 }
             }
         }

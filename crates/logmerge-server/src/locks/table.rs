@@ -19,7 +19,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeGroup, InodeNumber, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientReport, ContendedDirectory, LockMode, LockSpec, MAX_CONTENDED_DIRECTORIES, Release, RequestId,
-    Revocation, ServerLockMessage, ShardKeys, Ticket, Transfer, WriterProbe,
+    Revocation, ServerLockMessage, ShardKeys, Ticket, Transfer, UnpublishedRange, WriterProbe,
 };
 use logmerge_runtime::{Counter, HashMap, LockTimeouts, Metrics, Settings};
 use parking_lot::{Mutex, RwLock};
@@ -40,6 +40,7 @@ pub(crate) struct LockRequest {
     pub ticket: Option<Ticket>,
     pub locks: Vec<LockSpec>,
     pub is_background: bool,
+    pub needs_view: bool,
 }
 
 /// The result of [`LockTable::advance_time`].
@@ -176,7 +177,7 @@ impl LockTable {
     pub fn request_locks(
         &self,
         stream: &Arc<LockStream>,
-        LockRequest { request_id, ticket, locks, is_background }: LockRequest,
+        LockRequest { request_id, ticket, locks, is_background, needs_view }: LockRequest,
     ) {
         let partitions = PartitionSet::default().with_ranges(locks.iter().map(|lock| &lock.required));
         let mut evaluation = Evaluation::start(self, partitions);
@@ -199,7 +200,7 @@ impl LockTable {
             dependents: Default::default(),
             request: Default::default(),
         });
-        let mut request = PendingRequest { request_id, locks, ..PendingRequest::default() };
+        let mut request = PendingRequest { request_id, locks, needs_view, ..PendingRequest::default() };
         evaluation.classify_reads(stream.client_id, &mut request);
         evaluation.evaluate_request(&waiter, request);
         evaluation.evaluate_unblocked();
@@ -263,7 +264,7 @@ impl LockTable {
         if let Some(revocation_id) = release.revocation_id {
             return self.answer_revocation(stream, revocation_id, release);
         }
-        let Release { mut ranges, mut transfers, recipient, .. } = release;
+        let Release { mut ranges, mut transfers, recipient, unpublished, .. } = release;
         let offers = recipient.map(|id| {
             (id, Vec::from_iter(transfers.iter().map(|transfer| (transfer.range.clone(), transfer.mode))))
         });
@@ -272,7 +273,7 @@ impl LockTable {
             let group = ranges[0].0.start.group();
             let mut partitions = self.partitions.lock_set(PartitionSet::for_group(group));
             if !stream.is_closed() {
-                self.restrict_locks(&mut partitions, stream, ranges);
+                self.restrict_locks(&mut partitions, stream, ranges, &unpublished);
                 self.cache_contents(&mut partitions, extract_group(&mut transfers, group).collect());
             }
         }
@@ -297,21 +298,26 @@ impl LockTable {
         }
     }
 
-    /// `ranges` are in one group.
+    /// `ranges` are in one group. `unpublished` is that of their whole release.
     fn restrict_locks(
         &self,
         partitions: &mut LockedPartitions,
         stream: &LockStream,
         ranges: &[ReleasedRange],
+        unpublished: &[KeyRange],
     ) {
         let group = ranges[0].0.start.group();
         let in_transit = stream.get_keys_in_transit(group);
-        let holders = &mut partitions.get_for_group(group).holders;
+        let Partition { holders, unpublished: marks, .. } = partitions.get_for_group(group);
+        ranges.iter().for_each(|(range, _)| marks.remove_marks(stream.client_id, range));
+        for range in unpublished.iter().filter(|range| range.start.group() == group) {
+            marks.add_mark(stream.client_id, range);
+        }
         self.release_steps.inc_by(holders.restrict_locks(stream.client_id, ranges, &in_transit));
     }
 
     fn answer_revocation(&self, stream: &LockStream, revocation_id: u64, release: Release) {
-        let (client_id, Release { ranges, transfers, .. }) = (stream.client_id, release);
+        let (client_id, Release { ranges, transfers, unpublished, .. }) = (stream.client_id, release);
         let set = PartitionSet::for_revocation(revocation_id)
             .with_ranges(ranges.iter().map(|(range, _)| range))
             .with_ranges(transfers.iter().map(|transfer| &transfer.range));
@@ -320,7 +326,9 @@ impl LockTable {
             return;
         }
         let partitions = &mut evaluation.partitions;
-        ranges.chunk_by(is_same_group).for_each(|ranges| self.restrict_locks(partitions, stream, ranges));
+        ranges
+            .chunk_by(is_same_group)
+            .for_each(|ranges| self.restrict_locks(partitions, stream, ranges, &unpublished));
         let revocations = &mut partitions.get_for_revocation(revocation_id).revocations;
         let Some(revocation) = revocations.remove(&(client_id, revocation_id)) else { return };
         let PendingRevocation { requester, dependents, is_awaited, .. } = *revocation;
@@ -389,6 +397,7 @@ impl LockTable {
         let (mut dependents, mut revocation_times) = (Dependents::new(), Vec::new());
         for (partition, locks) in partitions.iter_mut().zip(partition_locks) {
             partition.holders.remove_client(client_id);
+            partition.unpublished.remove_writer(client_id);
             if let Some(fenced_id) = report.fenced_client_id {
                 partition.fenced_ranges.set_successor(fenced_id, client_id, self.get_time());
             }
@@ -400,6 +409,10 @@ impl LockTable {
                 revocation_times.extend((!revocation.dependents.is_empty()).then_some(revocation.sent_at));
                 dependents.extend(revocation.into_blocked_requests());
             }
+        }
+        for UnpublishedRange { range, writer_ids } in &report.unpublished {
+            let marks = &mut partitions[get_partition_index(range.start.group())].unpublished;
+            writer_ids.iter().for_each(|writer_id| marks.add_mark(*writer_id, range));
         }
         let mut unblocked = UnblockedRequests::default();
         unblocked.remove_blocker(dependents);
@@ -432,6 +445,7 @@ impl LockTable {
             evaluation.unblocked.flush_writer_queries(self, partition);
             partition.fenced_ranges.remove_expired(now);
             partition.holders.sweep_stale_entries();
+            partition.unpublished.sweep_stale_entries();
             partition.item_cache.evict_oldest_ranges();
             status.range_count += partition.holders.count_ranges();
             status.report_conflicts.append(&mut partition.pending_reports.conflicts);

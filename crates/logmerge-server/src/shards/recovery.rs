@@ -120,6 +120,9 @@ async fn take_over_clients(host: &ShardHost, shard: &Shard) -> Option<()> {
         for (report, (_, part)) in reports.iter_mut().zip(handover.reports) {
             let clip_lock = |(range, mode)| Some((shard.keys.clip_range(&range)?, mode));
             report.locks.extend(part.locks.into_iter().filter_map(clip_lock));
+            report
+                .unpublished
+                .extend(part.unpublished.iter().filter_map(|mark| mark.clip_to_shard(&shard.keys)));
             let open_inodes = part.open_inodes.into_iter();
             report.open_inodes.extend(open_inodes.filter(|inode| shard.keys.contains_inode(*inode)));
 

@@ -190,6 +190,10 @@ impl Shard {
             state.streams.insert(client_id, stream);
             state.client_ids.insert(client_id);
             state.unreported_ids.remove(&client_id);
+            // A reader's marks stand in for those of a writer that has not reported.
+            for mark in &mut report.unpublished {
+                mark.writer_ids.retain(|id| *id == client_id || state.unreported_ids.contains(id));
+            }
             state.inode_users.replace_client(client_id, &report.used_inodes, self.locks.get_time());
             Self::dispatch_messages(state);
             if state.phase < Phase::Serving {
@@ -252,10 +256,13 @@ impl Shard {
 
     fn apply_lock_message(&self, stream: &Arc<LockStream>, message: ClientLockMessage) -> Result<(), String> {
         match message {
-            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background } => {
+            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background, needs_view } => {
                 check_request_count(stream.count_waiters())?;
                 locks.last().inspect(|lock| self.load.record_message(&lock.required.start));
-                self.locks.request_locks(stream, LockRequest { request_id, ticket, locks, is_background });
+                self.locks.request_locks(
+                    stream,
+                    LockRequest { request_id, ticket, locks, is_background, needs_view },
+                );
             }
             ClientLockMessage::Release(release) => {
                 let revoked = release.ranges.first().filter(|_| release.revocation_id.is_some());

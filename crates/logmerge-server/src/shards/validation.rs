@@ -72,7 +72,8 @@ fn check_transfers(shard_keys: &ShardKeys, transfers: &[Transfer]) -> Result<(),
 
 pub(super) fn validate_report(keys: &ShardKeys, report: &ClientReport) -> Result<(), String> {
     let released = report.released.iter().flat_map(|released| &released.locks);
-    report.locks.iter().chain(released).try_for_each(|(range, _)| check_range(keys, range))
+    report.locks.iter().chain(released).try_for_each(|(range, _)| check_range(keys, range))?;
+    report.unpublished.iter().try_for_each(|mark| check_range(keys, &mark.range))
 }
 
 pub(super) fn validate_message(keys: &ShardKeys, message: &ClientShardMessage) -> Result<(), String> {
@@ -86,6 +87,7 @@ pub(super) fn validate_message(keys: &ShardKeys, message: &ClientShardMessage) -
         }
         ClientLockMessage::Release(release) => {
             release.ranges.iter().try_for_each(|(range, _)| check_range(keys, range))?;
+            release.unpublished.iter().try_for_each(|range| check_range(keys, range))?;
             check_transfers(keys, &release.transfers)
         }
         ClientLockMessage::ReclaimLocks(ranges) => {

@@ -278,7 +278,13 @@ impl Client<'_> {
         self.unanswered_count += 1;
         self.sent.push_back(match self.random.random_bool(0.1) {
             true => Message::Reclaim(locks.into_iter().map(|lock| lock.required).collect()),
-            false => Message::Request(LockRequest { request_id: 1, ticket, locks, is_background: false }),
+            false => Message::Request(LockRequest {
+                request_id: 1,
+                ticket,
+                locks,
+                is_background: false,
+                needs_view: false,
+            }),
         });
     }
 
