@@ -2,6 +2,7 @@
 
 mod intent_log;
 mod name_cache;
+mod unpublished_release;
 
 use std::fmt::Debug;
 use std::hash::Hash;
