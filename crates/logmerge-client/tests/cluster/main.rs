@@ -10,6 +10,7 @@ mod reads;
 mod sessions;
 mod shards;
 mod streaming;
+mod unpublished_releases;
 
 use std::time::Duration;
 

@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::*;
 
 const SECOND: Duration = Duration::from_secs(1);
-const HOST: NodeId = NodeId::ShardServer(0);
+pub const HOST: NodeId = NodeId::ShardServer(0);
 const OTHER_HOST: NodeId = NodeId::ShardServer(1);
 
 async fn get_map(cluster: &TestCluster) -> Arc<ShardMap> {
@@ -31,12 +31,12 @@ async fn wait_for_map(cluster: &TestCluster, condition: impl Fn(&ShardMap) -> bo
     timeout(OPERATION_TIMEOUT, poll_map).await.expect("the shard map did not change as expected");
 }
 
-async fn wait_for_move(cluster: &TestCluster, host: NodeId) {
+pub async fn wait_for_move(cluster: &TestCluster, host: NodeId) {
     wait_for_map(cluster, |map| !list_hosts(map).contains(&host.to_address())).await;
 }
 
 /// Two followers and three shard servers have shards. Clients commit only on demand.
-async fn start_with_settings<const N: usize>(settings: Settings) -> (TestCluster, [Client; N]) {
+pub async fn start_with_settings<const N: usize>(settings: Settings) -> (TestCluster, [Client; N]) {
     let options = ClusterOptions { settings, shard_server_count: 3, ..ClusterOptions::default() };
     let (cluster, clients) = start_with_options(options).await;
     wait_for_map(&cluster, |map| list_hosts(map).len() == 5).await;
@@ -55,7 +55,7 @@ async fn start_cluster_without_tunnels<const N: usize>() -> (TestCluster, [Clien
 }
 
 /// Returns inodes of unallocated groups, each of another one, whose shards are on `host`.
-async fn find_inodes<const N: usize>(cluster: &TestCluster, host: NodeId) -> [InodeNumber; N] {
+pub async fn find_inodes<const N: usize>(cluster: &TestCluster, host: NodeId) -> [InodeNumber; N] {
     let map = get_map(cluster).await;
     let mut inodes = (1000..10_000).map(|group| InodeNumber::new(InodeGroup(group), 0)).filter(|inode| {
         map.get_shard(map.find_shard(&Key::for_inode(*inode))).unwrap().host.address == host.to_address()
@@ -67,7 +67,7 @@ async fn find_keys<const N: usize>(cluster: &TestCluster, host: NodeId) -> [Key;
     find_inodes(cluster, host).await.map(Key::for_inode)
 }
 
-fn sum_counter(cluster: &TestCluster, name: &str) -> u64 {
+pub fn sum_counter(cluster: &TestCluster, name: &str) -> u64 {
     cluster.sum_counters()[name]
 }
 

@@ -1,4 +1,5 @@
 mod model;
+mod unpublished;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
