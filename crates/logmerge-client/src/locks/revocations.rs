@@ -35,6 +35,8 @@ pub(crate) struct PendingRevocation {
     pub slice_use_count: AtomicU32,
     /// The required range before the predictor widened it.
     pub original_range: KeyRange,
+    /// `Commits::last_commit_tick` at its arrival. It waits for an offer only until that changes.
+    pub last_commit_tick: Option<u64>,
     pub phase: RevocationPhase,
     /// It came with a grant and no request waits for it, so the client keeps the keys that it may change.
     pub is_transient: bool,
@@ -49,6 +51,7 @@ impl PendingRevocation {
             received_time,
             slice_end_time: received_time,
             slice_use_count: AtomicU32::new(0),
+            last_commit_tick: None,
             phase: RevocationPhase::AwaitingPins,
             is_transient: false,
         }

@@ -32,6 +32,10 @@ impl UnpublishedRanges {
         !self.released.is_empty() && self.released.overlaps(&range.to_std_range())
     }
 
+    pub fn iter_releases(&self, range: &KeyRange) -> impl Iterator<Item = KeyRange> {
+        self.released.overlapping(range.to_std_range()).map(to_key_range)
+    }
+
     /// Removes and returns the released ranges that `is_published` accepts.
     pub fn take_releases(&mut self, is_published: impl Fn(&KeyRange) -> bool) -> Vec<KeyRange> {
         let ranges = Vec::from_iter(self.released.iter().map(to_key_range).filter(is_published));

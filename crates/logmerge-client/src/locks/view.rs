@@ -118,7 +118,7 @@ impl<'a> LockView<'a> {
     }
 
     /// Whether the client has the newest items of `range`, and keeps a lock on all of it after a downgrade.
-    fn is_readable_until_commit(&self, range: &KeyRange) -> bool {
+    pub fn is_readable_until_commit(&self, range: &KeyRange) -> bool {
         self.locks.held().is_held(range, LockMode::Shared)
             && self.locks.early_releases().find_blocking_time(range, LockMode::Shared).is_none()
     }

@@ -6,6 +6,7 @@ use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Revocation};
 use super::loans::Loans;
 use super::offers::OfferHistory;
 use super::predictor::{LockPredictor, Offers, PeriodAction};
+use super::records::{RecordPolicy, list_deferred_ranges};
 use super::scan::ScanLocks;
 use super::usage::LockUsage;
 use super::volatile::VolatileLocks;
@@ -31,6 +32,7 @@ pub(super) struct LearningPredictor {
     scan: ScanLocks,
     volatile: VolatileLocks,
     offers: OfferHistory,
+    records: RecordPolicy,
     period_step: PeriodStep,
 }
 
@@ -82,6 +84,14 @@ impl LockPredictor for LearningPredictor {
         self.usage.widen_revocation(view, revocation)
     }
 
+    fn prefers_record(&mut self, view: LockView<'_>, revocation: Option<&Revocation>) -> bool {
+        self.records.prefers_record(view, revocation)
+    }
+
+    fn list_awaited_offers(&self, view: LockView<'_>, revocation: &Revocation) -> Vec<KeyRange> {
+        list_deferred_ranges(view, revocation)
+    }
+
     fn choose_offers(
         &mut self,
         view: LockView<'_>,
@@ -89,6 +99,7 @@ impl LockPredictor for LearningPredictor {
         released: &KeyRange,
     ) -> Offers {
         let Revocation { ref required, retained, requester, .. } = pending.revocation;
+        self.records.record_answer(view, pending);
         let mut offers = self.offers.choose_offers(view, &pending.revocation);
         if retained == Some(LockMode::Shared) {
             offers.released.extend(self.usage.choose_idle_region(view, required));

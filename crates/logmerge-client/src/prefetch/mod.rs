@@ -8,6 +8,7 @@ mod name_prefixes;
 mod offers;
 mod predictor;
 mod random;
+mod records;
 mod regions;
 mod scan;
 mod usage;

@@ -69,6 +69,17 @@ pub(crate) trait LockPredictor: Send + Sync {
         None
     }
 
+    /// Whether an intent record is to precede the answer to a reader's `revocation`, instead of a commit. Without `revocation`, the
+    /// same for the next step of a path walk.
+    fn prefers_record(&mut self, _view: LockView<'_>, _revocation: Option<&Revocation>) -> bool {
+        true
+    }
+
+    /// Returns the ranges whose commit the answer to `revocation` is to wait for, so that they can be offered.
+    fn list_awaited_offers(&self, _view: LockView<'_>, _revocation: &Revocation) -> Vec<KeyRange> {
+        Vec::new()
+    }
+
     /// Called when `pending` is answered by a release of `released`.
     fn choose_offers(
         &mut self,

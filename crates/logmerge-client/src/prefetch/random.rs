@@ -110,6 +110,10 @@ impl LockPredictor for RandomPredictor {
             .then(|| KeyRange::for_kind(inode, kind))
     }
 
+    fn prefers_record(&mut self, _view: LockView<'_>, _revocation: Option<&Revocation>) -> bool {
+        self.choose_bool()
+    }
+
     fn choose_offers(
         &mut self,
         view: LockView<'_>,

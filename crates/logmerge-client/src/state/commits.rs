@@ -149,7 +149,13 @@ impl State {
     /// Makes the new names in `directory` durable, so that this overlaps the rest of another client's path walk.
     pub fn sync_for_walker(&mut self, directory: InodeNumber) {
         let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
-        if self.items.has_open_values(&names) && self.items.get_durability(&names) == Durability::Volatile {
+        if !self.items.has_open_values(&names) {
+            return;
+        }
+        let (predictor, view) = self.split_predictor();
+        if !predictor.prefers_record(view, None) {
+            self.request_commit();
+        } else if self.items.get_durability(&names) == Durability::Volatile {
             self.request_sync();
         }
     }

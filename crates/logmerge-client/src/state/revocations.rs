@@ -1,16 +1,12 @@
 //! Takes each revocation through its phases, and answers it.
 
-use std::cell::LazyCell;
-
 use logmerge_format::{InodeNumber, KeyRange};
-use logmerge_rpc::messages::{
-    Likelihood, LockMode, MAX_PREFETCHED_INODES, Prefetch, Release, Revocation, ShardId, get_child_range,
-};
+use logmerge_rpc::messages::{LockMode, Prefetch, Release, Revocation, ShardId};
 
 use super::State;
 use crate::contexts::OperationContext;
 use crate::items::Durability;
-use crate::keys::{get_retained_mode, get_spanned_inodes, is_permitted};
+use crate::keys::{get_retained_mode, is_permitted};
 use crate::locks::{IdleLock, LockView, PendingRevocation, RevocationPhase};
 use crate::prefetch::Offers;
 
@@ -37,7 +33,13 @@ impl State {
         let now = self.get_monotonic_time();
         let slice_end_time = self.locks.time_slices().find_end_time(&original_range, now);
         let pending = PendingRevocation::new(shard_id, revocation, now);
-        self.start_revocation(PendingRevocation { original_range, slice_end_time, ..pending });
+        let last_commit_tick = Some(self.commits.last_commit_tick());
+        self.start_revocation(PendingRevocation {
+            original_range,
+            slice_end_time,
+            last_commit_tick,
+            ..pending
+        });
     }
 
     /// Call it for each of `Grant::revocations`, after the grant has pinned its locks.
@@ -111,22 +113,16 @@ impl State {
         let view = self.get_lock_view();
         if pending.is_transient {
             // An early or unpublished release can have left a shared lock on changes whose commit has not finished.
-            let dirty_parts =
-                Vec::from_iter(self.iter_shared_parts(required).filter(|part| view.needs_commit(part, None)));
-            if dirty_parts.iter().any(|part| self.items.has_open_changes(part)) {
-                self.request_commit();
-            }
-            return (!dirty_parts.is_empty()).then_some(RevocationPhase::AwaitingCommit);
+            return self.request_range_commit(self.iter_shared_parts(required).collect(), None);
         }
         if !view.needs_commit(required, retained) {
-            return None;
+            let may_wait = pending.last_commit_tick == Some(self.commits.last_commit_tick());
+            let offers = may_wait.then(|| self.predictor.list_awaited_offers(view, &pending.revocation))?;
+            return self.request_range_commit(offers, None);
         }
-        if !self.is_record_sufficient(&pending.revocation) {
-            if self.items.has_open_changes(required) {
-                tracing::trace!(revocation = ?pending.revocation, "revocation needs a commit");
-                self.request_commit();
-            }
-        } else if view.can_release_unpublished(required) {
+        if !self.prefers_record(&pending.revocation) {
+            return self.request_range_commit(vec![required.clone()], retained);
+        } else if self.get_lock_view().can_release_unpublished(required) {
             return None;
         } else if self.items.get_durability(required) == Durability::Volatile {
             self.request_sync();
@@ -134,25 +130,26 @@ impl State {
         Some(RevocationPhase::AwaitingCommit)
     }
 
-    /// Whether the requester can probably do with an unpublished release. Otherwise it would wait for a record and then for a commit.
-    fn is_record_sufficient(&self, revocation: &Revocation) -> bool {
-        let (&Revocation { ref required, retained, requester, prefetch, .. }, view) =
-            (revocation, self.get_lock_view());
-        let footprint = prefetch.select_footprint(true);
-        let expects_change = footprint.change == Likelihood::High
-            || [footprint.siblings, footprint.children].contains(&Some(LockMode::Exclusive));
-        let are_inodes_transferable = || {
-            let directory = *get_spanned_inodes(required).start();
-            view.list_cached_entries(directory, required, MAX_PREFETCHED_INODES).iter().all(|(_, entry)| {
-                let inode = get_child_range(entry, LockMode::Shared);
-                !self.items.has_uncommitted_changes(&inode) || view.is_transferable(&inode)
-            })
-        };
-        retained == Some(LockMode::Shared)
-            && requester.is_some()
-            && !expects_change
-            && view.is_transferable(required)
-            && are_inodes_transferable()
+    /// Returns `None` if `ranges` can be restricted to `retained` without a further commit.
+    fn request_range_commit(
+        &mut self,
+        mut ranges: Vec<KeyRange>,
+        retained: Option<LockMode>,
+    ) -> Option<RevocationPhase> {
+        ranges.retain(|range| self.get_lock_view().needs_commit(range, retained));
+        if ranges.iter().any(|range| self.items.has_open_changes(range)) {
+            self.request_commit();
+        }
+        (!ranges.is_empty()).then_some(RevocationPhase::AwaitingCommit)
+    }
+
+    /// Whether `revocation` is to be answered by an unpublished release, once an intent record has the changes of its range.
+    fn prefers_record(&mut self, revocation: &Revocation) -> bool {
+        let (predictor, view) = self.split_predictor();
+        revocation.retained == Some(LockMode::Shared)
+            && revocation.requester.is_some()
+            && view.is_readable_until_commit(&revocation.required)
+            && predictor.prefers_record(view, Some(revocation))
     }
 
     fn iter_shared_parts<'a>(&'a self, range: &'a KeyRange) -> impl Iterator<Item = KeyRange> {
@@ -183,7 +180,15 @@ impl State {
         }
         let mut offers = vec![(released.clone(), retained.unwrap_or(LockMode::Exclusive))];
         offers.extend(transferred.into_iter().map(IdleLock::into_parts));
-        let unpublished = self.choose_unpublished_ranges(&offers, &pending.revocation);
+        let view = self.get_lock_view();
+        let needs_mark = |(range, mode): &&(KeyRange, LockMode)| {
+            *mode == LockMode::Shared && view.needs_commit(range, Some(*mode))
+        };
+        let unpublished = Vec::from_iter(offers.iter().filter(needs_mark).map(|(range, _)| range.clone()));
+        assert!(
+            unpublished.iter().all(|range| view.can_release_unpublished(range)),
+            "a released change is not durable (ranges={unpublished:?})"
+        );
         // Together the two modes would leave this client no lock.
         offers.retain(|(range, mode)| {
             *mode != LockMode::ConcurrentWrite || !unpublished.iter().any(|shared| shared.overlaps(range))
@@ -197,23 +202,6 @@ impl State {
             Some(pending.shard_id),
             Release { revocation_id, recipient, ranges, transfers, unpublished, ..Release::default() },
         );
-    }
-
-    /// An early release is possible for the other `offers` with changes, and delays the whole answer until its commit.
-    fn choose_unpublished_ranges(
-        &self,
-        offers: &[(KeyRange, LockMode)],
-        revocation: &Revocation,
-    ) -> Vec<KeyRange> {
-        let (view, is_record_sufficient) =
-            (self.get_lock_view(), LazyCell::new(|| self.is_record_sufficient(revocation)));
-        let unpublished = offers.iter().filter(|(range, mode)| {
-            *mode == LockMode::Shared
-                && view.can_release_unpublished(range)
-                && (view.needs_commit(range, Some(*mode))
-                    || *is_record_sufficient && view.is_transferable(range))
-        });
-        unpublished.map(|(range, _)| range.clone()).collect()
     }
 
     /// Resumes the operations that wait for locks which another grant has since provided. Their requests may be
