@@ -89,7 +89,8 @@ async fn churn_stays_within_its_costs() {
         ("leader_packets", 4.0),
         ("client_lock_requests", 0.57),
         ("first_lookup", 21.0),
-        ("client_commits", 0.2),
+        ("mean_first_lookup", 9.0),
+        ("client_commits", 0.09),
         ("store_read_blocks", 1.0),
     ]);
 }

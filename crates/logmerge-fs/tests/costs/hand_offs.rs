@@ -186,3 +186,36 @@ async fn prefetch_of_many_inodes_takes_few_requests() {
     let (request_count, _) = measure_call(reader, prefetch).await;
     assert!(request_count <= 5, "request_count={request_count}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn first_lookup_and_read_of_a_new_small_file_take_no_raft_record() {
+    let harness = &Harness::start([]).await;
+    harness.cluster.set_merge_paused(true).await;
+    let (creator, reader) = (harness.get_mount(0), harness.get_mount(1));
+    let hand_off_file = async |index: usize| {
+        let directory = format!("node-0/work/{index}");
+        creator.create_directory(&directory).await;
+        creator.write_file(&format!("{directory}/output"), 1024).await;
+        reader.check_file(&format!("{directory}/output"), 1024).await;
+    };
+    // The first two hand-offs commit, and open an intent segment.
+    for index in 0..3 {
+        hand_off_file(index).await;
+        sleep(Duration::from_millis(50)).await;
+    }
+    creator.file_system.commit().await.unwrap();
+    let get_applied_index = async || harness.cluster.get_leader_state().await.applied_index();
+    let read_counters = || {
+        [(creator, "client_commits"), (reader, "client_lookups"), (creator, "client_intent_records")]
+            .map(|(mount, name)| mount.read_counter(name))
+    };
+    let (initial_index, [commit_count, lookup_count, record_count]) =
+        (get_applied_index().await, read_counters());
+    for index in 3..23 {
+        hand_off_file(index).await;
+    }
+    assert_eq!(read_counters(), [commit_count, lookup_count, record_count + 20]);
+    // The leader has periodic commands of its own.
+    let entry_count = get_applied_index().await - initial_index;
+    assert!(entry_count <= 2, "20 hand-offs took Raft entries (entry_count={entry_count})");
+}
