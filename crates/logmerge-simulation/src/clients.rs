@@ -1,5 +1,5 @@
 //! The client processes. The first runs the model workload. Each of the others runs threads of the history workload,
-//! on contended names and on private files. Some seeds add the lock workload, the size workload or `fsck`.
+//! on contended names and on private files. Some seeds add the lock workload, the size workload, the version workload or `fsck`.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -21,6 +21,7 @@ use crate::lock_workload::{COUNTER_PATH, increment_counter};
 use crate::model_workload::run_models;
 use crate::options::choose_value;
 use crate::size_workload::{SizeWorkload, WATCHED_PATH};
+use crate::version_workload::VersionWorkload;
 use crate::{History, LEASE, Random, Simulation, connect_client};
 
 const WORKLOAD_DIRECTORY: &str = "/history";
@@ -31,6 +32,13 @@ const HISTORY_UID_COUNT: u32 = 2;
 /// An operation that has not finished this long after the cluster became healthy is stuck.
 const STUCK_LEASES: u32 = 10;
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Load {
+    General,
+    /// Always has the version workload. The history workload, most of whose hand-offs force a commit, is slow and has small files.
+    Readers,
+}
+
 #[derive(Clone)]
 struct Workload {
     history: History,
@@ -39,6 +47,7 @@ struct Workload {
     /// `None` if the seed does not run the lock workload.
     increment_count: Option<Arc<AtomicU64>>,
     sizes: Option<Arc<SizeWorkload>>,
+    versions: Option<Arc<VersionWorkload>>,
 }
 
 impl Workload {
@@ -48,7 +57,9 @@ impl Workload {
             process_id,
             client_name: name.clone(),
             waits_for_admission,
-            has_unrecorded_changes: self.increment_count.is_some() || self.sizes.is_some(),
+            has_unrecorded_changes: self.increment_count.is_some()
+                || self.sizes.is_some()
+                || self.versions.is_some(),
         });
         let options = Options { name, wait_for_admission: waits_for_admission, ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")
@@ -80,13 +91,16 @@ impl Workload {
                 increment_counter(&counting_client, count)
             })
         });
+        let versions = (self.versions.as_ref())
+            .map(|versions| versions.run_client(&client, &name, &self.history, &self.is_stopped));
         let resizes = self
             .sizes
             .as_ref()
-            .map(|sizes| sizes.run_resizes(&resizing_client, name, &self.history, &self.is_stopped));
+            .map(|sizes| sizes.run_resizes(&resizing_client, name.clone(), &self.history, &self.is_stopped));
         futures::join!(
             join_all(increments),
             join_all(resizes),
+            join_all(versions),
             join_all((0..thread_count).map(run_thread)),
             join_all((0..POLLING_THREAD_COUNT).map(poll_object))
         );
@@ -152,7 +166,7 @@ pub(crate) struct Clients<'a> {
 }
 
 impl<'a> Clients<'a> {
-    pub async fn start(simulation: &'a Simulation, random: &mut Random) -> Self {
+    pub async fn start(simulation: &'a Simulation, load: Load, random: &mut Random) -> Self {
         let client = connect_client(&simulation.cluster).await;
         client.create_dir(WORKLOAD_DIRECTORY).await.expect("create the workload's directory");
         client.write(COUNTER_PATH, "").await.expect("create the counter");
@@ -161,7 +175,7 @@ impl<'a> Clients<'a> {
 
         let (history_client_count, thread_count) = (random.random_range(2..=4), random.random_range(1..=3));
         let total_thread_count = history_client_count * thread_count;
-        let options = WorkloadOptions {
+        let mut options = WorkloadOptions {
             seed: random.random(),
             shared_group_count: u64::from(total_thread_count).div_ceil(4),
             claims_files: false,
@@ -169,6 +183,9 @@ impl<'a> Clients<'a> {
             request_interval: LEASE * total_thread_count
                 / choose_value(random, &[50, 50, 50, 150, 150, 150, 150, 800]),
         };
+        if load == Load::Readers {
+            (options.max_file_bytes, options.request_interval) = (200, LEASE * total_thread_count / 4);
+        }
         let clients = Self {
             simulation,
             workload: Workload {
@@ -177,6 +194,7 @@ impl<'a> Clients<'a> {
                 is_stopped: Arc::default(),
                 increment_count: random.random_bool(0.3).then(Arc::default),
                 sizes: options.seed.is_multiple_of(3).then(Arc::default),
+                versions: (load == Load::Readers || options.seed % 4 == 1).then(Arc::default),
             },
             client_count: history_client_count as usize + 1,
             thread_count,
@@ -257,6 +275,9 @@ impl<'a> Clients<'a> {
         };
         // The history check reports the failed reads.
         join_all((0..PART_COUNT).map(read_part)).await;
+        if let Some(versions) = &self.workload.versions {
+            versions.check_all_series(&client).await;
+        }
         client.close().await.expect("close");
     }
 }

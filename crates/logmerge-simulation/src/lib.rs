@@ -19,6 +19,7 @@ mod progress;
 mod requests;
 mod size_workload;
 mod space;
+mod version_workload;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -26,13 +27,13 @@ use std::time::Duration;
 use futures::future::LocalBoxFuture;
 use logmerge_check::history::Record;
 use logmerge_format::Version;
-use logmerge_runtime::{LockPredictorKind, Settings};
+use logmerge_runtime::{ByteSize, LockPredictorKind, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
 
 pub use self::checks::{assert_clean_and_reclaimable, assert_fsck_clean, connect_client, remove_contents};
-use self::clients::Clients;
+use self::clients::{Clients, Load};
 use self::faults::FaultInjector;
 pub use self::feeds::compare_states_forever;
 pub use self::fences::run_fence_seed;
@@ -93,22 +94,48 @@ pub fn run_upgrade_seed(seed: u64) -> SeedReport {
     run_seed_with_settings(seed, |settings| settings.max_version = Version(Version::LATEST.0 - 1))
 }
 
+/// Like [`run_seed`], but the load is mostly the version workload, with settings that let its hand-offs use intent records.
+pub fn run_reader_seed(seed: u64) -> SeedReport {
+    run_seed_with_options(seed, Load::Readers, |options| {
+        let Settings { intent_record_limit, inline_data_limit, dirty_limit, .. } = Settings::default();
+        let lock_predictor =
+            [LockPredictorKind::default(), LockPredictorKind::None, LockPredictorKind::Random];
+        options.store_capacity = ByteSize::mib(256);
+        options.settings = Settings {
+            intent_record_limit,
+            inline_data_limit,
+            dirty_limit,
+            commit_interval: LEASE,
+            lock_predictor: lock_predictor[seed as usize % lock_predictor.len()],
+            ..options.settings.clone()
+        };
+    })
+}
+
 fn run_seed_with_settings(seed: u64, modify_settings: impl FnOnce(&mut Settings)) -> SeedReport {
+    run_seed_with_options(seed, Load::General, |options| modify_settings(&mut options.settings))
+}
+
+fn run_seed_with_options(
+    seed: u64,
+    load: Load,
+    modify_options: impl FnOnce(&mut ClusterOptions),
+) -> SeedReport {
     let mut random = Random::seed_from_u64(seed);
     let mut options = generate_options(seed, &mut random);
-    modify_settings(&mut options.settings);
+    modify_options(&mut options);
     Simulation::run(options, async move |simulation| {
         let Simulation { scheduler, cluster, history } = simulation;
         tokio::select! {
             biased;
             never = history.shortages.sample_forever(scheduler, cluster) => never,
             never = compare_states_forever(cluster) => never,
-            report = Box::pin(run_phases(simulation, seed, random)) => report,
+            report = Box::pin(run_phases(simulation, seed, load, random)) => report,
         }
     })
 }
 
-async fn run_phases(simulation: &Simulation, seed: u64, mut random: Random) -> SeedReport {
+async fn run_phases(simulation: &Simulation, seed: u64, load: Load, mut random: Random) -> SeedReport {
     let Simulation { scheduler, cluster, history } = simulation;
     tracing::info!(config = ?cluster.config(), "cluster started");
     let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
@@ -130,7 +157,7 @@ async fn run_phases(simulation: &Simulation, seed: u64, mut random: Random) -> S
         cluster.override_settings(move || generate_process_settings(&configured, &mut random));
     }
 
-    let clients = Clients::start(simulation, &mut random).await;
+    let clients = Clients::start(simulation, load, &mut random).await;
     let load_duration =
         LEASE * if random.random_bool(0.01) { 30 } else { choose_value(&mut random, &[1, 1, 1, 2, 2, 4]) };
     let mut counts = BTreeMap::new();

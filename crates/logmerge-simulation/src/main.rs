@@ -6,7 +6,9 @@ use std::process::ExitCode;
 
 use clap::{Parser, ValueEnum};
 use logmerge_runtime::LockPredictorKind;
-use logmerge_simulation::{run_fence_seed, run_seed, run_seed_with_predictor, run_upgrade_seed};
+use logmerge_simulation::{
+    run_fence_seed, run_reader_seed, run_seed, run_seed_with_predictor, run_upgrade_seed,
+};
 use parking_lot::Mutex;
 
 #[global_allocator]
@@ -22,6 +24,8 @@ enum Suite {
     NoPredictor,
     /// `general`, with clients that choose further locks to request and release at random
     RandomPredictor,
+    /// `general`, with mostly reads of changes that are only in intent records
+    Readers,
     /// `general`, with nodes of two versions and then a finalization
     Upgrades,
 }
@@ -45,6 +49,7 @@ fn main() -> ExitCode {
     let run_seed = match suite {
         Suite::General => run_seed,
         Suite::Upgrades => run_upgrade_seed,
+        Suite::Readers => run_reader_seed,
         Suite::Fences => run_fence_seed,
         Suite::NoPredictor => |seed| run_seed_with_predictor(seed, LockPredictorKind::None),
         Suite::RandomPredictor => |seed| run_seed_with_predictor(seed, LockPredictorKind::Random),

@@ -62,7 +62,8 @@ impl VersionWorkload {
         let file = client.create_path(format!("{directory}/version")).await?;
         for version in 1..=VERSION_COUNT {
             client.write(format!("{directory}/file-{version}"), version.to_le_bytes()).await?;
-            let [old_marker, new_marker] = [version - 1, version].map(|number| format!("{directory}/marker-{number}"));
+            let [old_marker, new_marker] =
+                [version - 1, version].map(|number| format!("{directory}/marker-{number}"));
             client.rename_path(old_marker, new_marker).await?;
             file.write_at(0, &version.to_le_bytes()).await?;
             sleep(LEASE / 20).await;
@@ -72,11 +73,13 @@ impl VersionWorkload {
 
     /// Makes the read number `read_kind` of one series, and checks it against all reads that had finished before.
     async fn check_series(&self, client: &FileSystem, index: usize, read_kind: u64) -> Result<()> {
-        let (Series { version, ctime, .. }, directory) = (self.series.lock()[index].clone(), format!("/series-{index}"));
+        let (Series { version, ctime, .. }, directory) =
+            (self.series.lock()[index].clone(), format!("/series-{index}"));
         let is_current = match read_kind {
             _ if read_kind >= 4 || version == 0 => {
                 let contents = ignore_absence(client.read(format!("{directory}/version")).await)?;
-                let read_version = contents.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes);
+                let read_version =
+                    contents.and_then(|bytes| bytes.try_into().ok()).map_or(0, u64::from_le_bytes);
                 let highest_version = &mut self.series.lock()[index].version;
                 *highest_version = read_version.max(*highest_version);
                 read_version >= version
@@ -85,20 +88,27 @@ impl VersionWorkload {
                 let contents = ignore_absence(client.read(format!("{directory}/file-{version}")).await)?;
                 contents.is_some_and(|bytes| bytes == version.to_le_bytes())
             }
-            1 => ignore_absence(client.metadata(format!("{directory}/marker-{}", version - 1)).await)?.is_none(),
+            1 => ignore_absence(client.metadata(format!("{directory}/marker-{}", version - 1)).await)?
+                .is_none(),
             2 => {
                 let entries = ignore_absence(client.read_dir(&directory).await)?.unwrap_or_default();
                 let is_listed = |name: String| entries.iter().any(|entry| entry.name == *name);
-                (1..=version).all(|number| is_listed(format!("file-{number}")) && !is_listed(format!("marker-{}", number - 1)))
+                (1..=version).all(|number| {
+                    is_listed(format!("file-{number}")) && !is_listed(format!("marker-{}", number - 1))
+                })
             }
             _ => {
-                let read_ctime = ignore_absence(client.metadata(&directory).await)?.map(|attributes| attributes.ctime);
+                let read_ctime =
+                    ignore_absence(client.metadata(&directory).await)?.map(|attributes| attributes.ctime);
                 let latest_ctime = &mut self.series.lock()[index].ctime;
                 *latest_ctime = read_ctime.max(*latest_ctime);
                 read_ctime.is_some() && read_ctime >= ctime
             }
         };
-        assert!(is_current, "a read is older than an earlier one (directory={directory}, version={version}, read_kind={read_kind})");
+        assert!(
+            is_current,
+            "a read is older than an earlier one (directory={directory}, version={version}, read_kind={read_kind})"
+        );
         Ok(())
     }
 
@@ -107,7 +117,8 @@ impl VersionWorkload {
         for _ in 0..READS_PER_BURST {
             let indexes = {
                 let series = self.series.lock();
-                let others = (0..series.len()).rev().filter(|index| series[*index].writer_name != client_name);
+                let others =
+                    (0..series.len()).rev().filter(|index| series[*index].writer_name != client_name);
                 Vec::from_iter(others.take(RECENT_SERIES_COUNT))
             };
             if let Some(position) = (random.generate_u64() as usize).checked_rem(indexes.len()) {
@@ -118,7 +129,13 @@ impl VersionWorkload {
         Ok(())
     }
 
-    pub async fn run_client(&self, client: &FileSystem, client_name: &str, history: &History, is_stopped: &AtomicBool) {
+    pub async fn run_client(
+        &self,
+        client: &FileSystem,
+        client_name: &str,
+        history: &History,
+        is_stopped: &AtomicBool,
+    ) {
         let [writer, reader] = [1002, 1003].map(|id| client.with_caller(Caller { id, uid: id }));
         futures::join!(
             repeat_until_stopped(&writer, history, is_stopped, || self.write_series(&writer, client_name)),

@@ -37,6 +37,13 @@ fn first_seeds_keep_every_promise_through_a_rolling_upgrade() {
 }
 
 #[test]
+fn first_seeds_keep_every_promise_with_readers_of_unpublished_changes() {
+    let totals = run_suite("readers", "12");
+    let count = totals.lines().find_map(|line| line.strip_prefix("metrics.client_unpublished_releases="));
+    assert!(count.unwrap().parse::<u64>().unwrap() > 100, "too few releases were unpublished:\n{totals}");
+}
+
+#[test]
 fn lock_predictor_of_a_suite_reaches_the_clients() {
     let [learning, none, random] =
         ["general", "no-predictor", "random-predictor"].map(|suite| run_suite(suite, "1"));
