@@ -184,7 +184,7 @@ impl<'a> Clients<'a> {
                 / choose_value(random, &[50, 50, 50, 150, 150, 150, 150, 800]),
         };
         if load == Load::Readers {
-            (options.max_file_bytes, options.request_interval) = (200, LEASE * total_thread_count / 4);
+            (options.max_file_bytes, options.request_interval) = (200, LEASE * total_thread_count / 40);
         }
         let clients = Self {
             simulation,

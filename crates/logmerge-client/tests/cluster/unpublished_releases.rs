@@ -43,14 +43,16 @@ impl Fixture {
     /// Also lets the second client read `key`.
     async fn start_with_reader() -> Self {
         let fixture = Self::start().await;
-        let commit_count = fixture.count_commits();
+        let commit_count = fixture.count_commits().await;
         assert_eq!(fixture.read_key(1).await, "new");
-        assert_eq!(fixture.count_commits(), commit_count);
+        assert_eq!(fixture.count_commits().await, commit_count);
         assert_eq!(get_counter(&fixture.clients[0], "client_unpublished_releases"), 1);
         fixture
     }
 
-    fn count_commits(&self) -> u64 {
+    /// An early release can take effect before the writer has the outcome.
+    async fn count_commits(&self) -> u64 {
+        sleep(SECOND / 20).await;
         get_counter(&self.clients[0], "client_commits")
     }
 
@@ -75,15 +77,15 @@ impl Fixture {
 #[tokio::test(start_paused = true)]
 async fn readers_need_no_commit_and_the_next_writer_forces_one() {
     let fixture = Fixture::start_with_reader().await;
-    let ([writer, _, other], commit_count) = (&fixture.clients, fixture.count_commits());
+    let ([writer, _, other], commit_count) = (&fixture.clients, fixture.count_commits().await);
     for value in ["second", "third"] {
         put_item(writer, &fixture.key, value).await;
         assert_eq!([fixture.read_key(1).await, fixture.read_key(2).await], [value; 2]);
     }
-    assert_eq!(fixture.count_commits(), commit_count);
+    assert_eq!(fixture.count_commits().await, commit_count);
     put_item(other, &fixture.key, "other").await;
     other.commit().await.unwrap();
-    assert_eq!(fixture.count_commits(), commit_count + 1);
+    assert_eq!(fixture.count_commits().await, commit_count + 1);
     fixture.cluster.merge_and_wait().await;
     assert_eq!(fixture.read_key(0).await, "other");
 }
@@ -91,12 +93,12 @@ async fn readers_need_no_commit_and_the_next_writer_forces_one() {
 #[tokio::test(start_paused = true)]
 async fn reader_that_has_evicted_the_item_waits_for_its_commit() {
     let fixture = Fixture::start_with_reader().await;
-    let commit_count = fixture.count_commits();
+    let commit_count = fixture.count_commits().await;
     fixture.evict_items(1).await;
     // The view of an adjacent name must not serve the marked one.
     assert_eq!(get_item(&fixture.clients[1], &Key::for_entry(fixture.directory, b"name\0")).await, None);
     assert_eq!(fixture.read_key(1).await, "new");
-    assert_eq!(fixture.count_commits(), commit_count + 1);
+    assert_eq!(fixture.count_commits().await, commit_count + 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -105,6 +107,8 @@ async fn commit_ends_the_mark_so_that_a_silent_writer_delays_no_reader() {
     fixture.clients[0].commit().await.unwrap();
     sleep(SECOND * 2).await;
     fixture.cluster.network().isolate_host("client-0");
+    // The reader has returned its lock meanwhile.
+    assert_eq!(fixture.read_key(1).await, "new");
     fixture.evict_items(1).await;
     assert_eq!(timeout(SECOND, fixture.read_key(1)).await.unwrap(), "new");
 }
@@ -191,14 +195,14 @@ async fn listing_that_loses_its_lock_has_the_unpublished_names() {
 async fn marked_directory_time_is_committed_before_another_client_may_write_it() {
     let fixture = Fixture::start().await;
     let [writer, reader, other] = &fixture.clients;
-    let (directory, commit_count) = (create_inode(writer).await, fixture.count_commits());
+    let (directory, commit_count) = (create_inode(writer).await, fixture.count_commits().await);
     let touch = |operation: &mut Operation<'_>| operation.touch_directory(directory);
     run_operation(writer, touch).await;
     assert!(run_operation(reader, |operation| operation.get_directory_time(directory)).await.is_some());
     run_operation(writer, touch).await;
-    assert_eq!(fixture.count_commits(), commit_count);
+    assert_eq!(fixture.count_commits().await, commit_count);
     run_operation(other, touch).await;
-    assert_eq!(fixture.count_commits(), commit_count + 1);
+    assert_eq!(fixture.count_commits().await, commit_count + 1);
 }
 
 #[tokio::test(start_paused = true)]
@@ -210,4 +214,25 @@ async fn chunk_that_needs_a_data_block_is_committed_for_its_reader() {
     writer.sync().await.unwrap();
     assert_eq!(run_operation(reader, |operation| operation.read_chunk(inode, 0)).await, Some(contents));
     assert_eq!(get_counter(writer, "client_unpublished_releases"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_of_a_whole_directory_does_not_serve_its_marked_name() {
+    for reads_other_name_first in [false, true] {
+        let fixture = Fixture::start_with_reader().await;
+        let ([writer, _, reader], directory) = (&fixture.clients, fixture.directory);
+        let (names, absent_name) =
+            (KeyRange::for_kind(directory, KeyKind::DirectoryEntry), Key::for_entry(directory, b"absent"));
+        // A scan by the second client leaves only shared locks on the directory, and the writer then marks one name again.
+        run_operation(&fixture.clients[1], |operation| operation.scan(&names, LockMode::Shared, 10)).await;
+        put_item(writer, &fixture.key, "newer").await;
+        assert_eq!(fixture.read_key(1).await, "newer");
+        assert_eq!(get_item(reader, &absent_name).await, None);
+        assert_eq!(fixture.read_key(2).await, "newer");
+        fixture.evict_items(2).await;
+        if reads_other_name_first {
+            assert_eq!(get_item(reader, &absent_name).await, None);
+        }
+        assert_eq!(fixture.read_key(2).await, "newer");
+    }
 }
