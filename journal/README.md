@@ -40,6 +40,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [hybrid-clock](hybrid-clock.md) | Limit a client's clock by the leader's | One wrong clock no longer freezes file times | Yes |
 | [intent-log-model](intent-log-model.md) | Model-check the seal of an intent log before building it | Safe, with three rules that the design lacked | Yes |
 | [intent-log](intent-log.md) | A record copies part of the open transaction, whose commit supersedes it | `fsync` from 33 to 9 ms with emulated delays; an eighth of the Raft records | Yes |
+| [intent-log-hand-off](intent-log-hand-off.md) | Release recorded changes to readers, and mark their ranges until the commit | A first lookup takes no Raft record; the path walk remains | Yes |
 | [intent-log-seal](intent-log-seal.md) | Seal, publish and fence in one replicated command | A fence needs one running store of the log, or any two | Yes |
 
 ## Mounts

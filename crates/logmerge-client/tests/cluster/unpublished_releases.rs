@@ -1,7 +1,7 @@
 //! Reads of changes that are only in intent records. Clients commit only on demand.
 
 use logmerge_client::ListingState;
-use logmerge_format::{KeyKind, KeyRange};
+use logmerge_format::{InodeGroup, KeyKind, KeyRange};
 use logmerge_runtime::ByteSize;
 use tokio::time::{sleep, timeout};
 
@@ -218,21 +218,35 @@ async fn chunk_that_needs_a_data_block_is_committed_for_its_reader() {
 
 #[tokio::test(start_paused = true)]
 async fn view_of_a_whole_directory_does_not_serve_its_marked_name() {
-    for reads_other_name_first in [false, true] {
-        let fixture = Fixture::start_with_reader().await;
-        let ([writer, _, reader], directory) = (&fixture.clients, fixture.directory);
-        let (names, absent_name) =
-            (KeyRange::for_kind(directory, KeyKind::DirectoryEntry), Key::for_entry(directory, b"absent"));
-        // A scan by the second client leaves only shared locks on the directory, and the writer then marks one name again.
-        run_operation(&fixture.clients[1], |operation| operation.scan(&names, LockMode::Shared, 10)).await;
+    for replaces_view in [false, true] {
+        let fixture = Fixture::start().await;
+        let ([writer, first_reader, reader], directory) = (&fixture.clients, fixture.directory);
+        let read_absent_name =
+            async |name: &[u8]| assert_eq!(get_item(reader, &Key::for_entry(directory, name)).await, None);
+        // Afterward the directory has only shared locks, and one marked name whose item the shard lacks.
+        read_absent_name(b"first").await;
+        writer.commit().await.unwrap();
+        let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+        run_operation(first_reader, |operation| operation.scan(&names, LockMode::Shared, 10)).await;
         put_item(writer, &fixture.key, "newer").await;
         assert_eq!(fixture.read_key(1).await, "newer");
-        assert_eq!(get_item(reader, &absent_name).await, None);
-        assert_eq!(fixture.read_key(2).await, "newer");
-        fixture.evict_items(2).await;
-        if reads_other_name_first {
-            assert_eq!(get_item(reader, &absent_name).await, None);
+        fixture.cluster.kill_node(HOST);
+        wait_for_move(&fixture.cluster, HOST).await;
+
+        read_absent_name(b"second").await;
+        if replaces_view {
+            for group in 20_000..20_100 {
+                get_item(reader, &Key::for_inode(InodeNumber::new(InodeGroup(group), 0))).await;
+            }
+            read_absent_name(b"third").await;
         }
+        let request_count = get_counter(reader, "client_lock_requests");
+        read_absent_name(b"fourth").await;
+        assert_eq!(
+            get_counter(reader, "client_lock_requests"),
+            request_count,
+            "the reader lacks the directory"
+        );
         assert_eq!(fixture.read_key(2).await, "newer");
     }
 }
