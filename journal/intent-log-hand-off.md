@@ -50,7 +50,7 @@ Rules were also removed from the code, one at a time:
 | The request for a view waits for the writer | Yes | None |
 | The writer's report, the readers' reports or the handover has marks | One each | Not run |
 | A concurrent write waits for the commit; a listing waits for it; the commit ends the mark | One each | Not run |
-| A grant's view, or a requested one, leaves out the marked keys | SLOTRESULT | None |
+| A grant's view, or a requested one, leaves out the marked keys | One | None |
 
 The general suite made only two unpublished releases in a seed, since nearly all of its hand-offs are writable. The version workload makes about 30.
 
@@ -77,10 +77,6 @@ Two cases remain 6% slower. A record only defers the commit, so a client that ch
 - The shard first asked for a commit whenever a range had a mark and no cached items. A writer that had taken the range back then answered without offers, and every second lookup took 20 ms instead of 8.
 - One answer offered a directory shared and its time for a concurrent write. Together they left the writer no lock on an uncommitted change. An assertion caught it.
 - The slow nested directories were blamed on the reader's own writes, and a longer pause was tried. The cause was the later `rm -r`, to which the uncommitted files could not be offered.
-
-## Measurements
-
-MEASUREMENTS
 
 ## What stands in the way
 

@@ -90,10 +90,6 @@ impl<'a> LockView<'a> {
             && self.locks.early_releases().find_blocking_time(range, mode).is_none()
     }
 
-    pub fn get_durability(&self, range: &KeyRange) -> Durability {
-        self.items.get_durability(range)
-    }
-
     pub fn needs_commit(&self, range: &KeyRange, retained: Option<LockMode>) -> bool {
         self.releases_changes(range, retained) && !self.can_release_early(range)
     }

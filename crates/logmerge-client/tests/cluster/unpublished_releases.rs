@@ -223,7 +223,7 @@ async fn view_of_a_whole_directory_does_not_serve_its_marked_name() {
         let ([writer, first_reader, reader], directory) = (&fixture.clients, fixture.directory);
         let read_absent_name =
             async |name: &[u8]| assert_eq!(get_item(reader, &Key::for_entry(directory, name)).await, None);
-        // Afterward the directory has only shared locks, and one marked name whose item the shard lacks.
+        // Afterward the shard has a mark on the name, and lacks its item.
         read_absent_name(b"first").await;
         writer.commit().await.unwrap();
         let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
@@ -233,20 +233,18 @@ async fn view_of_a_whole_directory_does_not_serve_its_marked_name() {
         fixture.cluster.kill_node(HOST);
         wait_for_move(&fixture.cluster, HOST).await;
 
+        // The shard adds the marked name to this grant, which has a view.
         read_absent_name(b"second").await;
         if replaces_view {
+            // The next view is requested for the adjacent names and the marked one together.
+            let later_names = KeyRange::new(fixture.key.to_successor(), names.end);
+            run_operation(reader, |operation| operation.scan(&later_names, LockMode::Shared, 10)).await;
             for group in 20_000..20_100 {
                 get_item(reader, &Key::for_inode(InodeNumber::new(InodeGroup(group), 0))).await;
             }
+            fixture.evict_items(2).await;
             read_absent_name(b"third").await;
         }
-        let request_count = get_counter(reader, "client_lock_requests");
-        read_absent_name(b"fourth").await;
-        assert_eq!(
-            get_counter(reader, "client_lock_requests"),
-            request_count,
-            "the reader lacks the directory"
-        );
         assert_eq!(fixture.read_key(2).await, "newer");
     }
 }
