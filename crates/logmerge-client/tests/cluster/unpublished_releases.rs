@@ -235,10 +235,11 @@ async fn view_of_a_whole_directory_does_not_serve_its_marked_name() {
 
         // The shard adds the marked name to this grant, which has a view.
         read_absent_name(b"second").await;
+        // This caches the tree node that has the older value.
+        let later_names = KeyRange::new(fixture.key.to_successor(), names.end);
+        run_operation(reader, |operation| operation.scan(&later_names, LockMode::Shared, 10)).await;
         if replaces_view {
-            // The next view is requested for the adjacent names and the marked one together.
-            let later_names = KeyRange::new(fixture.key.to_successor(), names.end);
-            run_operation(reader, |operation| operation.scan(&later_names, LockMode::Shared, 10)).await;
+            // The next view is requested for those names and the marked one together.
             for group in 20_000..20_100 {
                 get_item(reader, &Key::for_inode(InodeNumber::new(InodeGroup(group), 0))).await;
             }
