@@ -109,3 +109,14 @@ The main tree had 466 million items after 310 s, a third of the earlier rate, an
    It now opens the attempt first.
 
 With both fixes on the same machines, the leader sent 16 snapshots, one to each shard server, and none of 4,972 attempts was abandoned. They were not measured apart, nor on 2 billion items. The second series took 262 core-hours.
+
+## After the intent log
+
+**The questions**, which one host cannot answer, since it saturates at a tenth of the rate:
+
+1. What does the intent log gain at 600 mounts, on the same machines with `intent_record_limit=0`? Appends need all three stores, so a machine with much steal time could make it slower.
+2. Were the clients' simultaneous probes the whole tail of a first lookup ([synchronized-clients.md](synchronized-clients.md))?
+3. The last peak was bounded by its 2,400 threads. With three times as many, which role ends the growth?
+4. Does `populate` reach 2 billion items with the shard feed?
+
+The layout stays at 600 mounts, so that the tables compare. `populate` left its machines 82% idle, so it runs on 60 of them, and the other 90 are added afterward.
