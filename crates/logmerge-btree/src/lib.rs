@@ -3,7 +3,7 @@
 //! Invariants of every tree:
 //!
 //! - No node is empty, and all leaves are at the same depth.
-//! - A child's `first_key` is the smallest key of its subtree, and its totals are exact.
+//! - A child's `first_key` is the smallest stored key of its subtree, and its totals are exact.
 //! - Only a main tree leaf that is not the root has a delta.
 //! - A node exceeds its size limit only if it is a leaf of one item or a parent of at most three children.
 //!

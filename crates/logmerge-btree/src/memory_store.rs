@@ -6,7 +6,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use logmerge_format::{
-    BlockError, BlockId, BlockReader, BlockRef, BlockWriter, MAX_SEGMENT_BLOCKS, SegmentId,
+    BlockError, BlockId, BlockReader, BlockRef, BlockWriter, MAX_SEGMENT_BLOCKS, SegmentId, mask_leaf,
 };
 use parking_lot::Mutex;
 
@@ -62,6 +62,16 @@ impl BlockReader for MemoryBlockStore {
             return Err(BlockError::Corrupt { id: block.id, detail: "checksum mismatch".into() });
         }
         Ok(contents)
+    }
+
+    async fn read_masked_leaves(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        let mask_block = |block: Bytes| {
+            let masked = mask_leaf(&block).expect("the block is a leaf");
+            let counters = &mut self.0.lock().counters;
+            counters.read_bytes = counters.read_bytes + masked.len() as u64 - block.len() as u64;
+            masked
+        };
+        Ok(self.read_blocks(blocks).await?.into_iter().map(mask_block).collect())
     }
 }
 

@@ -132,6 +132,13 @@ impl NodeReader {
         references.iter().zip(blocks).map(|(&reference, block)| decode_node(reference, &block)).collect()
     }
 
+    /// Like [`Self::read_nodes`] for leaves whose values are not needed, and may be [masked](logmerge_format::mask_leaf).
+    pub async fn read_masked_leaves(&self, references: &[NodeRef]) -> Result<Vec<Node>, BlockError> {
+        let blocks: Vec<_> = references.iter().map(|reference| reference.block).collect();
+        let blocks = self.blocks.read_masked_leaves(&blocks).await?;
+        references.iter().zip(blocks).map(|(&reference, block)| decode_node(reference, &block)).collect()
+    }
+
     /// Returns the leaf of `child` with its delta applied.
     pub async fn read_edited_leaf(&self, child: &Child) -> Result<Arc<Leaf>, BlockError> {
         Ok(child.delta.apply_edits(self.read_leaf(child.node).await?))

@@ -51,7 +51,7 @@ pub struct NodeRef {
 /// An entry of a parent node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Child {
-    /// The smallest key in the subtree.
+    /// The smallest key in the stored leaves of the subtree. A delta may have removed its item.
     pub first_key: Key,
     pub node: NodeRef,
     /// Empty unless `node` is a main tree leaf.
@@ -95,6 +95,11 @@ pub trait BlockReader: Send + Sync {
             contents.push(self.read_block(block).await?);
         }
         Ok(contents)
+    }
+
+    /// Like [`Self::read_blocks`] for blocks that are leaves, but each result may be [masked](crate::mask_leaf).
+    async fn read_masked_leaves(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        self.read_blocks(blocks).await
     }
 }
 

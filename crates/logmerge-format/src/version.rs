@@ -28,6 +28,8 @@ impl Version {
     pub const INTENT_LOG: Self = Self(5);
     /// Mounts report their load, and the status lists silent clients.
     pub const LOAD_REPORTS: Self = Self(5);
+    /// Stores return masked leaves, and a leaf delta may remove its leaf's first item.
+    pub const MASKED_LEAVES: Self = Self(5);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(5);
 

@@ -4,6 +4,9 @@
 //! is rewritten only if it straddles a bound, is joined, or has a change that does not fit in its delta. The output
 //! depends on the sequence of input items, not on how they are batched.
 //!
+//! A leaf of large values is read masked if its input is delete markers that probably fit in its delta. It is read again,
+//! with its values, before any other use.
+//!
 //! Delete markers are dropped here (I3): a round's inputs are all unmerged commits up to its cut.
 //!
 //! Main tree items get sequence 0, which compresses to nothing. A cut is a prefix of the commit order, and that is
@@ -23,10 +26,16 @@ use logmerge_rpc::messages::RewritePolicy;
 
 use crate::{MAX_CONCURRENT_READS, MergeOptions};
 
+/// A leaf with fewer stored bytes for each item is mostly keys, so masking would save little.
+const MIN_MASKED_ITEM_BYTES: u64 = 128;
+
 /// The old leaf to which input is being applied.
+#[derive(Default)]
 struct OpenLeaf {
     /// The stored leaf while `kept_child` is set, and afterwards the leaf with its delta applied.
     leaf: Arc<Leaf>,
+    /// The values of `leaf` may be zeros. `start_rewrite` loads them before any item is copied.
+    is_masked: bool,
     /// The items in the task's range that have been neither copied nor replaced.
     remaining_indexes: Range<usize>,
     /// The leaf's reference and its new delta, until the leaf must be rewritten.
@@ -43,7 +52,9 @@ impl OpenLeaf {
         {
             None => return item.is_deleted().then_some(()),
             Some(false) => return Some(()),
-            Some(true) if index == Some(0) && item.is_deleted() => return None,
+            Some(true) if index == Some(0) && item.is_deleted() && !policy.can_remove_first_item() => {
+                return None;
+            }
             Some(true) => {}
         }
         let delta = child.delta.with_edit(index?, LeafEdit::from_item(item)?);
@@ -54,12 +65,21 @@ impl OpenLeaf {
         is_small.then(|| child.delta = delta)
     }
 
+    async fn load_values(&mut self, reader: &NodeReader) -> Result<(), BlockError> {
+        if let Some(child) = self.kept_child.as_ref().filter(|_| self.is_masked) {
+            (self.leaf, self.is_masked) = (reader.read_leaf(child.node).await?, false);
+        }
+        Ok(())
+    }
+
     /// Has no effect if the rewrite has started.
-    fn start_rewrite(&mut self, range: &KeyRange) {
+    async fn start_rewrite(&mut self, reader: &NodeReader, range: &KeyRange) -> Result<(), BlockError> {
+        self.load_values(reader).await?;
         if let Some(child) = self.kept_child.take() {
             self.leaf = child.delta.apply_edits(self.leaf.clone());
             self.remaining_indexes = self.leaf.find_indexes(range);
         }
+        Ok(())
     }
 }
 
@@ -98,7 +118,7 @@ impl<'a> LeafRewriter<'a> {
             max_edit_count: options.leaf_delta_edits,
             policy,
             unvisited_indexes: parent.find_overlapping_children(range),
-            open_leaf: OpenLeaf { leaf: Arc::default(), remaining_indexes: 0..0, kept_child: None },
+            open_leaf: OpenLeaf::default(),
         }
     }
 
@@ -110,15 +130,24 @@ impl<'a> LeafRewriter<'a> {
             self.apply_items(batch, partitions.remove(0).1).await?;
         }
         for chunk in partitions.chunks(self.readahead_count) {
-            let references: Vec<_> =
-                chunk.iter().map(|(child_index, _)| parent.children[*child_index].node).collect();
-            for ((child_index, item_indexes), node) in chunk.iter().zip(reader.read_nodes(&references).await?)
-            {
-                let Node::Leaf(leaf) = node else {
+            let mask_flags = Vec::from_iter(chunk.iter().map(|(child_index, item_indexes)| {
+                self.should_mask_leaf(&parent.children[*child_index], batch, item_indexes.clone())
+            }));
+            let [full_references, masked_references] = [false, true].map(|is_masked| {
+                let selected = chunk.iter().zip(&mask_flags).filter(|(_, flag)| **flag == is_masked);
+                Vec::from_iter(selected.map(|((child_index, _), _)| parent.children[*child_index].node))
+            });
+            let (full_nodes, masked_nodes) = futures::try_join!(
+                reader.read_nodes(&full_references),
+                reader.read_masked_leaves(&masked_references)
+            )?;
+            let mut nodes = [full_nodes, masked_nodes].map(Vec::into_iter);
+            for ((child_index, item_indexes), is_masked) in chunk.iter().zip(mask_flags) {
+                let Some(Node::Leaf(leaf)) = nodes[usize::from(is_masked)].next() else {
                     unreachable!("a last-level parent's children are leaves")
                 };
                 self.advance_to_child(*child_index).await?;
-                self.open_next_leaf(leaf);
+                self.open_next_leaf(leaf, is_masked).await?;
                 self.apply_items(batch, item_indexes.clone()).await?;
             }
         }
@@ -129,6 +158,18 @@ impl<'a> LeafRewriter<'a> {
     pub(crate) async fn finish(mut self) -> Result<Vec<Child>, BlockError> {
         self.advance_to_child(self.unvisited_indexes.end).await?;
         self.builder.finish(self.writer).await
+    }
+
+    /// Predicts that the items at `item_indexes` fit in the delta of `child`, assuming that its items have equal sizes.
+    fn should_mask_leaf(&self, child: &Child, batch: &Leaf, mut item_indexes: Range<usize>) -> bool {
+        let Child { node, delta, first_key } = child;
+        let removed_count = (delta.iter_removed_indexes().count() + item_indexes.len()) as u64;
+        node.stored_bytes >= node.item_count * MIN_MASKED_ITEM_BYTES
+            && delta.edits().len() + item_indexes.len() <= self.max_edit_count
+            && removed_count * node.item_bytes
+                <= node.item_count * self.policy.get_max_removed_bytes(node.item_bytes as usize) as u64
+            && (self.policy.can_remove_first_item() || batch.find_index(first_key.as_bytes()).is_none())
+            && item_indexes.all(|index| batch.get_item(index).is_deleted())
     }
 
     /// Divides `batch` into ranges of item indexes by the index of the child that they belong in.
@@ -147,12 +188,16 @@ impl<'a> LeafRewriter<'a> {
     }
 
     async fn apply_items(&mut self, batch: &Leaf, mut item_indexes: Range<usize>) -> Result<(), BlockError> {
+        // Values break ties between sequences, except against a delete marker.
+        if self.open_leaf.is_masked && item_indexes.clone().any(|index| !batch.get_item(index).is_deleted()) {
+            self.open_leaf.load_values(self.reader).await?;
+        }
         let needs_rewrite = |&index: &usize| {
             self.open_leaf.edit_delta(batch.get_item(index), self.max_edit_count, self.policy).is_none()
         };
         let Some(first_index) = item_indexes.clone().find(needs_rewrite) else { return Ok(()) };
         item_indexes.start = first_index;
-        self.open_leaf.start_rewrite(self.range);
+        self.open_leaf.start_rewrite(self.reader, self.range).await?;
         let leaf = self.open_leaf.leaf.clone();
         let Range { start: mut index, end } = self.open_leaf.remaining_indexes;
         for item_index in item_indexes {
@@ -191,7 +236,7 @@ impl<'a> LeafRewriter<'a> {
                 || self.range.end < *upper_bound
             {
                 let leaf = self.reader.read_leaf(child.node).await?;
-                self.open_next_leaf(leaf);
+                self.open_next_leaf(leaf, false).await?;
                 self.close_leaf().await?;
             } else {
                 self.unvisited_indexes.start += 1;
@@ -201,19 +246,21 @@ impl<'a> LeafRewriter<'a> {
         Ok(())
     }
 
-    fn open_next_leaf(&mut self, leaf: Arc<Leaf>) {
+    async fn open_next_leaf(&mut self, leaf: Arc<Leaf>, is_masked: bool) -> Result<(), BlockError> {
         let child = &self.parent.children[self.unvisited_indexes.start];
         self.unvisited_indexes.start += 1;
         let straddles_bound = leaf.find_indexes(self.range).len() < leaf.len();
-        self.open_leaf = OpenLeaf { leaf, remaining_indexes: 0..0, kept_child: Some(child.clone()) };
+        self.open_leaf =
+            OpenLeaf { leaf, is_masked, remaining_indexes: 0..0, kept_child: Some(child.clone()) };
         if straddles_bound {
-            self.open_leaf.start_rewrite(self.range);
+            self.open_leaf.start_rewrite(self.reader, self.range).await?;
         }
+        Ok(())
     }
 
     async fn close_leaf(&mut self) -> Result<(), BlockError> {
         if self.builder.is_underfull() {
-            self.open_leaf.start_rewrite(self.range);
+            self.open_leaf.start_rewrite(self.reader, self.range).await?;
         }
         match self.open_leaf.kept_child.take() {
             Some(child) => self.builder.push_reference(self.writer, child).await,

@@ -241,4 +241,10 @@ impl BlockReader for CountingReader {
         self.read_bytes.fetch_add(length_bytes, Ordering::Relaxed);
         self.blocks.read_blocks(blocks).await
     }
+
+    async fn read_masked_leaves(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        let leaves = self.blocks.read_masked_leaves(blocks).await?;
+        self.read_bytes.fetch_add(leaves.iter().map(|leaf| leaf.len() as u64).sum(), Ordering::Relaxed);
+        Ok(leaves)
+    }
 }

@@ -54,6 +54,9 @@ pub enum StoreRequest {
     Verify { generation_nonce: u64, blocks: Vec<BlockRef> },
     #[serde(with = "VariantSince::<5>")]
     Intent(IntentRequest),
+    /// Answered by `MaskedLeaves`, in request order.
+    #[serde(with = "VariantSince::<5>")]
+    ReadMaskedLeaves(Vec<BlockRef>),
 }
 
 /// `epoch` is that of the segment's opening.
@@ -93,6 +96,10 @@ pub enum StoreResponse {
     Verified,
     #[serde(with = "VariantSince::<5>")]
     Sealed(SealedBlocks),
+    /// The [masked](logmerge_format::mask_leaf) form of each leaf that the store has verified against its reference. `None` after
+    /// any failure, whose cause a `Read` reports.
+    #[serde(with = "VariantSince::<5>")]
+    MaskedLeaves(Vec<Option<Bytes>>),
 }
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
@@ -110,6 +117,12 @@ pub enum ReadResult {
 impl ReadResult {
     pub fn get_checksum(&self) -> Option<u64> {
         if let Self::Found(block) = self { Some(block.checksum) } else { None }
+    }
+
+    /// Returns the contents if they match `block`.
+    pub fn get_verified_contents(&self, block: BlockRef) -> Option<Bytes> {
+        let Self::Found(found) = self else { return None };
+        (BlockRef::new(block.id, &found.contents) == block).then(|| found.contents.clone())
     }
 
     pub fn is_disk_error(&self) -> bool {

@@ -1,8 +1,8 @@
 //! Leaf deltas: small changes to a main tree leaf that its parent holds, so that the leaf need not be rewritten.
 //!
 //! An edit names an item by its index in the stored leaf, which is immutable. A delta therefore needs no keys, moves
-//! between parents with its leaf's reference, and costs a reader no further block. The first item is never removed,
-//! so the leaf keeps its first key and is not empty.
+//! between parents with its leaf's reference, and costs a reader no further block. At least one item remains. Before
+//! version 5, the first one does.
 
 use std::sync::Arc;
 
@@ -106,7 +106,7 @@ impl LeafDelta {
 
     pub(super) fn is_well_formed(&self, item_count: u64) -> bool {
         self.0.len() <= MAX_LEAF_EDITS
-            && self.0.first() != Some(&(0, LeafEdit::Remove))
+            && (self.is_empty() || (self.iter_removed_indexes().count() as u64) < item_count)
             && self.0.is_sorted_by(|left, right| left.0 < right.0)
             && self.0.last().is_none_or(|&(index, _)| u64::from(index) < item_count)
     }

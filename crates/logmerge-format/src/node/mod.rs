@@ -21,7 +21,8 @@ pub use leaf::*;
 pub use parent::*;
 
 use crate::{
-    BLOCK_FORMAT_VERSION, BlockRef, FormatError, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, NodeRef, Sequence,
+    BLOCK_FORMAT_VERSION, BlockRef, FormatError, ItemRef, Key, MAX_KEY_BYTES, MAX_VALUE_BYTES, NodeRef,
+    Sequence,
 };
 
 /// The largest size limit of a node, in uncompressed bytes.
@@ -106,6 +107,16 @@ impl Node {
             Self::Parent(parent) => parent.memory_bytes(),
         }
     }
+}
+
+/// Encodes the leaf in `block` with every value replaced by zeros of the same length. The result has the same keys, sequences
+/// and totals, and takes a few bytes for each item. Returns `None` if `block` is not a leaf.
+pub fn mask_leaf(block: &[u8]) -> Option<Bytes> {
+    static ZEROS: [u8; MAX_VALUE_BYTES] = [0; MAX_VALUE_BYTES];
+    let Ok(Node::Leaf(leaf)) = Node::decode(block) else { return None };
+    let items =
+        leaf.iter().map(|item| ItemRef { value: item.value.map(|value| &ZEROS[..value.len()]), ..item });
+    Some(Node::from(Leaf::from_items(items)).encode())
 }
 
 impl From<Leaf> for Node {

@@ -14,6 +14,7 @@ use logmerge_merge::{
 };
 use logmerge_rpc::messages::RewritePolicy;
 use logmerge_runtime::simulated::SimulatedDisk;
+use rand::prelude::*;
 
 pub fn create_key(number: u64) -> Key {
     Key::for_inode(InodeNumber(number))
@@ -30,6 +31,10 @@ pub fn create_items(
         .into_iter()
         .map(|number| Item { key: create_key(number), sequence, value: value.clone() })
         .collect()
+}
+
+pub fn generate_value(random: &mut StdRng, length_bytes: usize) -> Bytes {
+    random.random_iter().take(length_bytes).collect()
 }
 
 pub struct Fixture {
@@ -153,11 +158,11 @@ impl Fixture {
         let mut stack: Vec<_> = root.map(|root| Child::new(Key::minimum(), root)).into_iter().collect();
         while let Some(Child { first_key, node: reference, delta }) = stack.pop() {
             let mut node = self.reader.read_node(reference).await.unwrap();
+            assert!(nodes.is_empty() || first_key == node.get_first_key(), "wrong first key");
             match &mut node {
                 Node::Parent(parent) => stack.extend(parent.children.iter().rev().cloned()),
                 Node::Leaf(leaf) => *leaf = delta.apply_edits(leaf.clone()),
             }
-            assert!(nodes.is_empty() || first_key == node.get_first_key(), "wrong first key");
             nodes.push((reference, node));
         }
         nodes

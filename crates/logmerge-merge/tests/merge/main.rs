@@ -2,5 +2,6 @@
 
 mod costs;
 mod fixture;
+mod inline_data;
 mod model;
 mod scale;

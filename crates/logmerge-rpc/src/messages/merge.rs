@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::{AttemptId, BlockId, Child, Key, KeyRange, NodeRef, SegmentId};
+use logmerge_format::{AttemptId, BlockId, Child, Key, KeyRange, NodeRef, SegmentId, VariantSince};
 use serde::{Deserialize, Serialize};
 
 use super::SegmentWrite;
@@ -60,6 +60,9 @@ pub enum RewritePolicy {
     SaveSpace,
     /// Half of them.
     SaveWrites,
+    /// Three quarters of them. Only this policy removes a leaf's first item.
+    #[serde(with = "VariantSince::<5>")]
+    MinimizeWrites(()),
 }
 
 impl RewritePolicy {
@@ -67,7 +70,12 @@ impl RewritePolicy {
         match self {
             Self::SaveSpace => leaf_item_bytes / 8,
             Self::SaveWrites => leaf_item_bytes / 2,
+            Self::MinimizeWrites(()) => leaf_item_bytes / 4 * 3,
         }
+    }
+
+    pub fn can_remove_first_item(self) -> bool {
+        self == Self::MinimizeWrites(())
     }
 }
 

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use logmerge_format::Version;
+use logmerge_rpc::messages::RewritePolicy;
 use logmerge_runtime::Settings;
 
 use crate::ClusterState;
@@ -83,6 +85,15 @@ pub(super) fn should_save_traffic(state: &ClusterState, settings: &Settings) -> 
     state.unmerged_totals().stored_bytes as f64 >= store_seconds * BUSY_STORE_ITEM_BYTES_PER_SECOND
         && state.get_used_bytes() <= state.get_capacity_bytes() / 2
         && state.get_backlog_status().index_bytes <= settings.log_index_limit.as_u64() / 16
+}
+
+/// The policy while [`should_save_traffic`] holds. With either one, removed items take at most a quarter of the capacity.
+pub(super) fn select_busy_rewrite_policy(state: &ClusterState, version: Version) -> RewritePolicy {
+    if version >= Version::MASKED_LEAVES && state.get_used_bytes() <= state.get_capacity_bytes() / 3 {
+        RewritePolicy::MinimizeWrites(())
+    } else {
+        RewritePolicy::SaveWrites
+    }
 }
 
 pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {

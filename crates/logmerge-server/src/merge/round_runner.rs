@@ -9,7 +9,6 @@ use logmerge_merge::{
     MergeOptions, ParentPlan, PlanInput, PlannedTask, combine_inputs, plan_intermediate_trees, plan_round,
 };
 use logmerge_raft::{Leadership, NotLeader};
-use logmerge_rpc::messages::RewritePolicy;
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_runtime::{Disk, Settings, run_blocking};
 use logmerge_state::InputCount;
@@ -22,7 +21,8 @@ use tokio_util::task::AbortOnDropHandle;
 use super::dispatcher::Dispatcher;
 use super::input_count::count_unspliced_items;
 use super::policy::{
-    Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_round, should_save_traffic,
+    Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_busy_rewrite_policy,
+    select_round, should_save_traffic,
 };
 use super::splicer::Splicer;
 use super::task_table::{Pacing, TaskTable};
@@ -97,7 +97,9 @@ impl RoundRunner {
             let table = &mut self.dispatcher.table;
             let mut cut_interval = self.settings.merge_interval;
             if self.leadership.read(|state| should_save_traffic(state, &self.settings)) {
-                table.rewrite_policy = RewritePolicy::SaveWrites;
+                let version = self.leadership.version();
+                table.rewrite_policy =
+                    self.leadership.read(|state| select_busy_rewrite_policy(state, version));
                 self.next_cut_time = self.next_cut_time.max(start_time + cut_interval * 2);
                 cut_interval *= 2;
                 // After an election, the clients need the stores to catch up.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
-use logmerge_format::{BlockError, BlockReader, BlockRef, DataBlock};
+use logmerge_format::{BlockError, BlockReader, BlockRef, DataBlock, Version};
 use tokio::time::{Instant, timeout};
 
 use super::connection::{SLOW_RESPONSE_DIVISOR, StoreConnection};
@@ -77,11 +77,6 @@ impl ReadFailures {
     }
 }
 
-fn get_verified_contents(block: BlockRef, result: &ReadResult) -> Option<Bytes> {
-    let ReadResult::Found(found) = result else { return None };
-    (BlockRef::new(block.id, &found.contents) == block).then(|| found.contents.clone())
-}
-
 /// Returns the contents of a non-empty prefix of `blocks`.
 async fn read_from_replica(
     replica: &StoreConnection,
@@ -94,7 +89,7 @@ async fn read_from_replica(
                     blocks
                         .iter()
                         .zip(&results)
-                        .map_while(|(block, result)| get_verified_contents(*block, result)),
+                        .map_while(|(block, result)| result.get_verified_contents(*block)),
                 );
                 return if contents.is_empty() { Err(ReplicaFailure::Corrupt) } else { Ok(contents) };
             }
@@ -123,23 +118,32 @@ impl BlockClient {
         (latency * 2).clamp(self.get_lease() / divisor, self.get_lease())
     }
 
-    /// Returns no results if the request fails or is slow.
-    async fn read_batch(&self, replica: &StoreConnection, blocks: Vec<BlockRef>) -> Vec<ReadResult> {
+    /// Returns the verified contents of each of `blocks`, or no results if the request fails or is slow.
+    async fn read_batch(
+        &self,
+        replica: &StoreConnection,
+        blocks: Vec<BlockRef>,
+        is_masked: bool,
+    ) -> Vec<Option<Bytes>> {
         let is_small =
             blocks.iter().map(|block| u64::from(block.length_bytes)).sum::<u64>() <= SMALL_BATCH_BYTES;
         let slow_time = Instant::now() + self.compute_retry_delay(SLOW_RESPONSE_DIVISOR);
-        let request = StoreRequest::Read(blocks.iter().map(|block| block.id).collect());
-        match timeout(self.compute_retry_delay(BATCH_TIMEOUT_DIVISOR), replica.call(&request)).await {
-            Ok(Ok(StoreResponse::Blocks { results, .. })) => {
-                if is_small && Instant::now() > slow_time {
-                    replica.mark_slow();
-                }
-                results
-            }
-            _ => {
-                replica.mark_slow();
-                Vec::new()
-            }
+        let request = match is_masked {
+            true => StoreRequest::ReadMaskedLeaves(blocks.clone()),
+            false => StoreRequest::Read(blocks.iter().map(|block| block.id).collect()),
+        };
+        let response = timeout(self.compute_retry_delay(BATCH_TIMEOUT_DIVISOR), replica.call(&request)).await;
+        if !matches!(response, Ok(Ok(_))) || (is_small && Instant::now() > slow_time) {
+            replica.mark_slow();
+        }
+        match response {
+            Ok(Ok(StoreResponse::Blocks { results, .. })) => results
+                .iter()
+                .zip(blocks)
+                .map(|(result, block)| result.get_verified_contents(block))
+                .collect(),
+            Ok(Ok(StoreResponse::MaskedLeaves(leaves))) if is_masked => leaves,
+            _ => Vec::new(),
         }
     }
 
@@ -196,7 +200,7 @@ impl BlockClient {
         let mut result = Ok(true);
         for (replica, response) in replicas.iter().zip(responses) {
             if let Ok(StoreResponse::Blocks { results, .. }) = response {
-                if results.iter().any(|result| get_verified_contents(block, result).is_some()) {
+                if results.iter().any(|result| result.get_verified_contents(block).is_some()) {
                     return Ok(false);
                 }
             } else {
@@ -252,12 +256,9 @@ impl BlockClient {
             }
         }
     }
-}
 
-#[async_trait]
-impl BlockReader for BlockClient {
     /// Asks each block's first replica, in batches. `read_block` fetches any block that this does not return.
-    async fn read_blocks(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+    async fn read_in_batches(&self, blocks: &[BlockRef], is_masked: bool) -> Result<Vec<Bytes>, BlockError> {
         let placement = self.get_placement().await?;
         let mut indexes_by_store = BTreeMap::new();
         for (index, &block) in blocks.iter().enumerate() {
@@ -269,15 +270,18 @@ impl BlockReader for BlockClient {
         let (mut batches, mut reads) = (Vec::new(), Vec::new());
         for (replica, indexes) in indexes_by_store.values() {
             for batch in indexes.chunks(MAX_READ_BLOCKS) {
-                reads.push(self.read_batch(replica, batch.iter().map(|&index| blocks[index]).collect()));
+                reads.push(self.read_batch(
+                    replica,
+                    batch.iter().map(|&index| blocks[index]).collect(),
+                    is_masked,
+                ));
                 batches.push(batch);
             }
         }
         let mut contents = vec![None; blocks.len()];
         for (batch, results) in batches.into_iter().zip(join_all(reads).await) {
             for (&index, result) in batch.iter().zip(results) {
-                contents[index] =
-                    get_verified_contents(blocks[index], &result).inspect(|_| _ = self.0.block_reads.inc());
+                contents[index] = result.inspect(|_| _ = self.0.block_reads.inc());
             }
         }
         let mut results = Vec::with_capacity(blocks.len());
@@ -290,6 +294,18 @@ impl BlockReader for BlockClient {
             });
         }
         try_join_all(results).await
+    }
+}
+
+#[async_trait]
+impl BlockReader for BlockClient {
+    async fn read_blocks(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        self.read_in_batches(blocks, false).await
+    }
+
+    async fn read_masked_leaves(&self, blocks: &[BlockRef]) -> Result<Vec<Bytes>, BlockError> {
+        let version = self.0.transport.environment().cluster_version.get_known_version();
+        self.read_in_batches(blocks, version >= Version::MASKED_LEAVES).await
     }
 
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {

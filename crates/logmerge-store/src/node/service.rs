@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use logmerge_format::BlockId;
+use logmerge_format::{BlockId, mask_leaf};
 use logmerge_rpc::{Incoming, Listener, Role, Service};
 use logmerge_runtime::TaskPool;
 use tokio::task::JoinSet;
@@ -70,6 +70,15 @@ async fn handle_request(state: &NodeState, role: Role, request: StoreRequest) ->
         StoreRequest::Read(ids) => read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES)
             .await
             .map(build_response),
+        StoreRequest::ReadMaskedLeaves(blocks) => {
+            let ids = blocks.iter().map(|block| block.id).collect();
+            let results = read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES).await?;
+            let mask_leaves = move |_: &BlockStorage| {
+                let leaves = results.iter().zip(blocks);
+                leaves.map(|(result, block)| mask_leaf(&result.get_verified_contents(block)?)).collect()
+            };
+            Ok(StoreResponse::MaskedLeaves(state.storage.run_blocking(mask_leaves).await))
+        }
         StoreRequest::Fetch { generation_nonce, ids } => {
             state.check_generation(generation_nonce)?;
             read_blocks(state, ids, state.get_lease()).await.map(build_response)

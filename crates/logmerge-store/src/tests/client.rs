@@ -1,6 +1,9 @@
 use bytes::Bytes;
 use futures::FutureExt;
-use logmerge_format::{BlockError, BlockReader, BlockWriter, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId};
+use logmerge_format::{
+    BlockError, BlockReader, BlockRef, BlockWriter, InodeNumber, Item, Key, Leaf, MAX_BLOCK_BYTES,
+    MAX_SEGMENT_BLOCKS, Node, SegmentId, Version,
+};
 use logmerge_runtime::Settings;
 use logmerge_runtime::simulated::SimulatedDisk;
 use tokio::time::{Instant, sleep};
@@ -206,4 +209,36 @@ async fn store_that_missed_a_restore_confirms_no_abandoned_block() {
     assert_eq!(epoch, cluster.lock_leader().map.epoch);
     cluster.stop_store(1).await;
     cluster.assert_readable(&blocks).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn leaf_is_masked_from_version_5_and_only_if_it_matches_its_reference() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    let value = Some(Bytes::from_iter((0..=u8::MAX).rev()));
+    let item = Item { key: Key::for_inode(InodeNumber(2)), sequence: 3, value };
+    let encode_item = |item: &Item| Node::from(Leaf::from_items([item.as_item_ref()].into_iter())).encode();
+    let contents = [encode_item(&item), Bytes::from_static(b"not a leaf")];
+    let mut writer = cluster.create_writer();
+    let mut blocks = Vec::new();
+    for contents in &contents {
+        blocks.push(writer.write_block(contents.clone()).await.unwrap());
+    }
+    let writes = writer.flush().await.unwrap();
+    cluster.lock_leader().publish_writes(&writes);
+    assert_eq!(cluster.client.read_masked_leaves(&blocks).await.unwrap(), contents);
+
+    cluster.raise_client_version(Version::MASKED_LEAVES);
+    let masked_leaf = encode_item(&Item { value: Some(vec![0; 256].into()), ..item });
+    assert_eq!(cluster.client.read_masked_leaves(&blocks).await.unwrap(), [masked_leaf, contents[1].clone()]);
+    let wrong_block = BlockRef { checksum: !blocks[0].checksum, ..blocks[0] };
+    assert!(matches!(
+        cluster.client.read_masked_leaves(&[wrong_block]).await,
+        Err(BlockError::Corrupt { .. })
+    ));
+
+    for store_index in 0..3 {
+        cluster.stop_store(store_index).await;
+        cluster.client.read_masked_leaves(&blocks).await.unwrap();
+        cluster.start_store(store_index).await;
+    }
 }

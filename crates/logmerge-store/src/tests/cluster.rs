@@ -7,7 +7,7 @@ use std::time::Duration;
 use async_trait::async_trait;
 use bytes::Bytes;
 use logmerge_format::{
-    BLOCK_OVERHEAD_BYTES, BlockError, BlockReader, BlockRef, BlockWriter, SegmentId, StoreId,
+    BLOCK_OVERHEAD_BYTES, BlockError, BlockReader, BlockRef, BlockWriter, SegmentId, StoreId, Version,
 };
 use logmerge_rpc::messages::*;
 use logmerge_rpc::{ClusterCredentials, Role, ServerClient, Transport};
@@ -269,6 +269,10 @@ impl Cluster {
 
     pub fn get_used_bytes(&self, store_index: u32) -> u64 {
         self.stores[&store_index].get_used_bytes()
+    }
+
+    pub fn raise_client_version(&self, version: Version) {
+        self.client_transport.environment().cluster_version.observe_version(version, "the test").unwrap();
     }
 
     pub fn get_client_counter(&self, name: &'static str) -> u64 {
