@@ -5,6 +5,7 @@ mod fixture;
 use std::time::Duration;
 
 use logmerge_client::ClientError;
+use logmerge_format::Version;
 use logmerge_merge::Worker;
 use logmerge_rpc::messages::{Assignment, AttemptReport, MergeTarget, WorkerRequest, WorkerResponse};
 use logmerge_runtime::simulated::list_test_seeds;
@@ -381,6 +382,29 @@ async fn busy_stores_double_the_merge_interval_for_one_round() {
         cut_times.windows(2).map(|pair| (pair[1] - pair[0]).div_duration_f64(merge_interval).round());
     assert_eq!(Vec::from_iter(intervals), [2.0, 1.0]);
     fixture.merge_and_verify().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn busy_stores_merge_deletes_of_large_values_with_less_traffic_from_version_5() {
+    let mut byte_counts = Vec::new();
+    for max_version in [Version::FIRST_GATED, Version::MASKED_LEAVES] {
+        let mut options = create_options();
+        options.settings = Settings { merge_interval: LEASE / 100, max_version, ..Settings::default() };
+        let mut fixture = Fixture::start(ClusterOptions { worker_count: 1, ..options }).await;
+        fixture.commit_items(0..1_000, Some(4_000)).await.unwrap();
+        fixture.merge_and_verify().await;
+        fixture.cluster.set_merge_paused(true).await;
+        let before = fixture.cluster.wait_for_status(|_| true).await.merge.progress;
+        // The deletes remove five eighths of each leaf, and 400 kB of other items make the stores busy.
+        fixture.commit_items((0..1_000).filter(|number| number % 8 < 5), None).await.unwrap();
+        fixture.commit_items(1_000..1_100, Some(4_000)).await.unwrap();
+        fixture.cluster.set_merge_paused(false).await;
+        fixture.merge_and_verify().await;
+        let after = fixture.cluster.wait_for_status(|_| true).await.merge.progress;
+        byte_counts.push([after.read_bytes - before.read_bytes, after.written_bytes - before.written_bytes]);
+    }
+    let is_halved = |index: usize| byte_counts[1][index] < byte_counts[0][index] / 2;
+    assert!(is_halved(0) && is_halved(1), "byte_counts={byte_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
