@@ -120,3 +120,16 @@ async fn values_match_the_model_for_any_policy_window_and_task_size() {
     }
     assert!(first_edit_count > 0, "no seed removes a first item");
 }
+
+#[tokio::test]
+async fn tie_with_an_item_of_a_masked_leaf_is_decided_by_its_stored_value() {
+    let mut fixture = create_fixture(&mut StdRng::seed_from_u64(0)).await;
+    // Each item is a batch, so the delete marker opens the leaf masked.
+    fixture.options.window_size_bytes = 1;
+    let mut value = vec![0; VALUE_BYTES];
+    value[VALUE_BYTES - 1] = 1;
+    let lower_item = Item { key: create_key(2), sequence: 0, value: Some(value.into()) };
+    fixture.add_log_tree(&[create_items([1], 2, None).remove(0), lower_item]).await;
+    fixture.run_round().await;
+    assert_eq!(fixture.list_edits().await.len(), 1);
+}
