@@ -78,6 +78,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [merge-window](merge-window.md) | A fixed window, and intermediate trees | A worker's memory does not depend on its inputs | Yes |
 | [merge-trade-offs](merge-trade-offs.md) | Compare the defaults with their alternatives on a cluster | No default changed | Yes |
 | [store-traffic](store-traffic.md) | Pace rounds, and rewrite leaves later on busy stores | A fifth fewer merge writes and a lower p99, for more unmerged bytes | Yes |
+| [small-data](small-data.md) | Merge deletes without reading values, and rewrite leaves later | 15 instead of 18 KB for each file in steady state | Yes |
 | [fsck](fsck.md) | A snapshot in the leader's memory, and hash sums | An online check in bounded memory | Yes |
 
 ## Servers, stores and operation
