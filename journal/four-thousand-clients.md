@@ -32,4 +32,6 @@
 | Longest call; the last reconnection | 1.3 s; 1.1 s |
 | Fences, wrong answers, errors | None. `fsck --read-data` was clean on 1.5 million items |
 
-The script does not check that a killed worker had a task, but with a backlog every idle worker gets one at once. The hard backlog limit and a full file system were not part of it.
+That run did not record whether the killed workers had a task; the script now counts the running attempts. With the intent log on, a smaller run passed too: 200 clients and 3,000 trees of 134,000 files,
+with four attempts running on four workers at the kill. It had the dev profile and an overloaded host, so its times say nothing. **4,000 clients were not run with the intent log.**
+The hard backlog limit and a full file system were not part of any run.
