@@ -54,6 +54,8 @@ The crash test found that a seal outlived its server in the in-process cluster, 
 
 ## Limits
 
+- After a power cut of everything, two stores that stay down can block the whole file system. The third store of a dead client's segment has restarted, so it may have an old disk, and a new leader
+  does not know that client's locks. It ends when either store starts. No store can show by itself that its disk is current, so the alternative would be to risk synced data.
 - A client that renews its lease but cannot commit delays a repair and `fsck` until it is evicted. `status` names it during a repair.
 - After a rollback, records that the lost states had already freed are found only if the stores have not reclaimed their space, like any other block.
 - The time of a seal on real machines, and of thousands at once, is not measured. At most 64 run together.

@@ -45,7 +45,7 @@ impl Leader {
             let mut snapshots = self.held_snapshots.lock();
             let state = self.leadership.read(ClusterState::clone_without_log_index);
             let must_wait = matches!(request, SnapshotRequest::Create) && state.has_open_intent_logs();
-            (!must_wait).then(|| snapshots.handle_request(snapshot_id, request.clone(), state, self.lease()))
+            (!must_wait).then(|| snapshots.handle_request(snapshot_id, request, state, self.lease()))
         };
         self.sessions.retry_without_intent_logs(try_handle_request).await
     }

@@ -1,7 +1,10 @@
 //! Faults that are aimed at fences.
 
+use std::time::Duration;
+
 use logmerge_rpc::messages::{ClientRegistration, RaftPosition, ServerRequest};
 use logmerge_rpc::{Role, ServerClient};
+use logmerge_testkit::NodeId;
 use rand::prelude::*;
 use tokio::time::timeout;
 
@@ -28,6 +31,39 @@ impl FaultInjector<'_> {
             _ => second_cut,
         };
         self.inject_fault(second_fault, random).await;
+    }
+
+    /// Returns a client that has an open intent segment, and a store of that segment.
+    fn choose_intent_log(&self, random: &mut Random) -> Option<(Target, Target)> {
+        let state = self.cluster.get_server_state(self.cluster.find_leader()?);
+        let (client_id, segment) = state.iterate_intent_segments().choose(random)?;
+        let (_, name) = state.get_clients().find(|(id, _)| *id == client_id)?;
+        let mut clients = (0..self.clients.get_count()).map(Target::Client);
+        let client = clients.find(|client| name.starts_with(&format!("{}/", client.to_host())))?;
+        Some((client, Target::Node(NodeId::Store(choose_value(random, &segment.stores).0))))
+    }
+
+    pub(super) async fn interrupt_seal(&self, fault: Fault, random: &mut Random) {
+        use FaultKind::{ClusterPowerLoss, EmptyDisk, Isolation, Kill, OldDisk, PowerLoss};
+        let Some((client, store)) = self.choose_intent_log(random) else { return };
+        self.record_fault(Fault { target: client, ..fault });
+        let mut kill_random = Random::from_rng(random);
+        // The exit is reported after an even number of nanoseconds.
+        let duration = Duration::from_millis(fault.duration.as_millis() as u64);
+        let kill_client = self.inject_fault(Fault { kind: Kill, target: client, duration }, &mut kill_random);
+        let inject_second_fault = async {
+            timeout(LEASE, self.history.wait_for_event("seal")).await.ok();
+            wait_for_random_polls(self.scheduler, random).await;
+            let (kind, target) = match self.cluster.find_leader().filter(|_| random.random()) {
+                Some(leader) => (choose_value(random, &[PowerLoss, Isolation]), Target::Node(leader)),
+                None => (
+                    choose_value(random, &[PowerLoss, Isolation, OldDisk, EmptyDisk, ClusterPowerLoss]),
+                    store,
+                ),
+            };
+            self.inject_fault(Fault { kind, target, duration: LEASE / 4 }, random).await;
+        };
+        futures::join!(inject_second_fault, kill_client);
     }
 
     /// Does for the killed processes of `host` what a watchdog does, or an operator if it `is_powered_off`.

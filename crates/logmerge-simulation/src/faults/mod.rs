@@ -70,6 +70,8 @@ pub enum FaultKind {
     ClockJump,
     /// A client is cut off until it is fenced, and another fault hits its replay.
     InterruptedReplay,
+    /// A client with an open intent segment is killed, and another fault hits its seal.
+    InterruptedSeal,
     /// `clients evict`.
     Eviction,
     /// A shard server passes its shards on, exits, and later joins again.
@@ -180,7 +182,9 @@ pub(crate) async fn wait_for_random_polls(scheduler: &Scheduler, random: &mut Ra
 fn has_caught_up(status: &ClusterStatus, node: NodeId) -> bool {
     match node {
         NodeId::Server(index) => status.servers[index as usize].caught_up,
-        NodeId::Store(index) => status.stores[index as usize].caught_up,
+        NodeId::Store(index) => {
+            status.stores[index as usize].caught_up && status.pending_intent_logs.is_empty()
+        }
         NodeId::Worker(_) | NodeId::ShardServer(_) => true,
     }
 }
@@ -228,6 +232,9 @@ impl<'a> FaultInjector<'a> {
         if random.random_bool(0.25) {
             // Several clients then replay at once.
             kinds.extend(vec![FaultKind::InterruptedReplay; kinds.len()]);
+        }
+        if random.random_bool(0.25) {
+            kinds.extend(vec![FaultKind::InterruptedSeal; kinds.len() / 2]);
         }
         let max_interval = LEASE / choose_value(random, &[2, 4, 8]);
         let end_time = self.scheduler.get_time() + duration;
@@ -314,6 +321,7 @@ impl<'a> FaultInjector<'a> {
                 }
             }
             (InterruptedReplay, _) => Box::pin(self.interrupt_replay(fault, random)).await,
+            (InterruptedSeal, _) => Box::pin(self.interrupt_seal(fault, random)).await,
             (Eviction, _) => {
                 self.record_fault(fault);
                 self.evict_client(random).await;

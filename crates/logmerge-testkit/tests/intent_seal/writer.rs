@@ -149,9 +149,9 @@ impl Writer {
                 items.push(item);
             }
         }
-        let records = (1..=record_count).map(|record_number| create_items(record_number, record_count));
+        let mut records = (1..=record_count).map(|record_number| create_items(record_number, record_count));
         let mut expected = Vec::from_iter(records.clone().map(|[own_item, _]| own_item));
-        expected.extend(records.last().map(|[_, shared_item]| shared_item));
+        expected.extend(records.next_back().map(|[_, shared_item]| shared_item));
         assert_eq!(items, expected);
     }
 }

@@ -12,7 +12,7 @@ use logmerge_format::{BlockError, ClientId, CommitSummary, SegmentId};
 use logmerge_raft::NotLeader;
 use logmerge_rpc::Backoff;
 use logmerge_rpc::messages::{CommitRecord, FenceRecord, IntentRecord};
-use logmerge_state::{Command, IntentCommand, IntentLog, Output};
+use logmerge_state::{Command, EVENT_TARGET, IntentCommand, IntentLog, Output};
 use logmerge_store::{SegmentAllocator, SegmentWriter};
 use tokio::sync::Mutex;
 
@@ -118,6 +118,7 @@ impl Context {
         sealed_log: IntentLog,
     ) -> Result<Output, SealError> {
         let _permit = self.intents.seal_permits.acquire().await;
+        tracing::debug!(target: EVENT_TARGET, event = "seal", client_id = client_id.0, last_intent_number = sealed_log.last_intent_number);
         self.intents
             .blocks
             .install_map(self.leadership.read_async(|state| state.cluster_map().clone()).await, None);
