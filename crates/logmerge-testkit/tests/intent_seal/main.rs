@@ -4,7 +4,7 @@ mod writer;
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use logmerge_admin::{AdminClient, Recovery, list_problems};
 use logmerge_format::{BlockId, BlockRef, SegmentId, StoreId};
 use logmerge_fs::{FileSystem, Options};
@@ -386,5 +386,26 @@ async fn record_that_depends_on_a_lost_entry_needs_a_rollback_which_keeps_the_ea
     let client_id = Writer::connect(&cluster).await.client_id;
     assert!(cluster.get_leader_state().await.get_clients().map(|(id, _)| id).eq([client_id]));
     writer.assert_published(&cluster, 2).await;
+    wait_for_freed_segments(&cluster).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_logs_are_sealed_together_and_their_appends_share_syncs() {
+    const WRITER_COUNT: u64 = 200;
+    let cluster = start_cluster(ClusterOptions::default()).await;
+    let mut writers = join_all((0..WRITER_COUNT).map(|_| Writer::connect(&cluster))).await;
+    let segments = join_all(writers.iter_mut().map(Writer::open_segment)).await;
+    STORES.iter().for_each(|store| cluster.get_disk(*store).set_latency(MILLISECOND..=MILLISECOND));
+    let initial_sync_count = cluster.sum_counters()["store_syncs"];
+    let appends = writers.iter().zip(&segments).map(|(writer, segment)| writer.append_number(segment, 1));
+    try_join_all(appends).await.unwrap();
+    let sync_count = cluster.sum_counters()["store_syncs"] - initial_sync_count;
+    assert!(sync_count < WRITER_COUNT / 10, "sync_count={sync_count}");
+
+    let start_time = Instant::now();
+    join_all(writers.iter().map(|writer| fence_writer(&cluster, writer))).await;
+    println!("sync_count={sync_count} simulated_duration={:?}", start_time.elapsed());
+    assert!(start_time.elapsed() < LEASE / 10);
+    assert_eq!(cluster.sum_counters()["intent_sealed_records"], WRITER_COUNT);
     wait_for_freed_segments(&cluster).await;
 }
