@@ -33,7 +33,10 @@ The model now has no state between running and sealed, and has the single store'
 A version with a separate step for a restart on an intact disk did not end in 280 s and 3 GB.
 
 `crates/logmerge-testkit/tests/intent_seal` drives real servers and stores with a scripted client. It stops the leader, all stores, or all nodes at each 2 ms of a seal, with 1 ms between hosts.
-With a silent store, a fence with a seal takes under 100 ms of simulated time. Each rule was removed from the product in turn, and each removal failed a test:
+In simulated time, a fence with a seal takes under 100 ms beside a silent store. 200 of them together take 88 ms, and their 200 appends cost each store one sync.
+The random simulation kills a client that has just appended, and adds a second fault during its seal.
+
+Each rule was removed from the product in turn, and each removal failed a test:
 
 | Removed | Test that fails |
 |---|---|

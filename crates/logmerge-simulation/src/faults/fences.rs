@@ -6,7 +6,7 @@ use logmerge_rpc::messages::{ClientRegistration, RaftPosition, ServerRequest};
 use logmerge_rpc::{Role, ServerClient};
 use logmerge_testkit::NodeId;
 use rand::prelude::*;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{Fault, FaultInjector, FaultKind, Target, wait_for_random_polls};
 use crate::options::choose_value;
@@ -33,6 +33,15 @@ impl FaultInjector<'_> {
         self.inject_fault(second_fault, random).await;
     }
 
+    /// A commit soon publishes the record.
+    async fn wait_for_intent_record(&self) {
+        let count_records = || self.cluster.sum_counters().get("client_intent_records").copied();
+        let initial_count = count_records();
+        while count_records() == initial_count {
+            sleep(LEASE / 300).await;
+        }
+    }
+
     /// Returns a client that has an open intent segment, and a store of that segment.
     fn choose_intent_log(&self, random: &mut Random) -> Option<(Target, Target)> {
         let state = self.cluster.get_server_state(self.cluster.find_leader()?);
@@ -45,6 +54,7 @@ impl FaultInjector<'_> {
 
     pub(super) async fn interrupt_seal(&self, fault: Fault, random: &mut Random) {
         use FaultKind::{ClusterPowerLoss, EmptyDisk, Isolation, Kill, OldDisk, PowerLoss};
+        timeout(LEASE, self.wait_for_intent_record()).await.ok();
         let Some((client, store)) = self.choose_intent_log(random) else { return };
         self.record_fault(Fault { target: client, ..fault });
         let mut kill_random = Random::from_rng(random);
