@@ -1,6 +1,7 @@
 //! Limits on usage: what is refused, and that no number of clients, failovers or fences exceeds them.
 
 use std::cell::Cell;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -156,6 +157,31 @@ async fn removal_works_above_the_limit_and_frees_quota_at_once_for_the_same_clie
         assert_eq!(writer.create_until_refused(USER).await, expected_count, "name={name}");
     }
     drop(open_files);
+    assert_eq!(writer.create_until_refused(USER).await, 1);
+}
+
+/// Reports the closes of its files only when it is asked to, as if their requests were queued.
+struct QueueingKernel(parking_lot::Mutex<Vec<File>>);
+
+#[async_trait::async_trait]
+impl Kernel for QueueingKernel {
+    async fn invalidate_files(self: Arc<Self>, _: Vec<InodeNumber>, _: Option<LockMode>) {}
+
+    async fn deliver_closes(self: Arc<Self>, _: bool) {
+        self.0.lock().clear();
+    }
+
+    async fn handle_inode_event(self: Arc<Self>, _: InodeEvent) {}
+}
+
+#[tokio::test(start_paused = true)]
+async fn removed_file_frees_quota_although_its_close_is_still_queued() {
+    let fixture = Fixture::start().await;
+    let writer = fixture.connect_writer("writer").await;
+    fixture.limit_inodes(USER, 1).await;
+    let kernel: Arc<dyn Kernel> = Arc::new(QueueingKernel(vec![writer.create_file().await.unwrap()].into()));
+    writer.file_system.set_kernel(Arc::downgrade(&kernel));
+    writer.file_system.unlink(writer.directory, "0").await.unwrap();
     assert_eq!(writer.create_until_refused(USER).await, 1);
 }
 
@@ -367,6 +393,8 @@ impl Race<'_> {
                         self.written_bytes.set(self.written_bytes.get() - std::mem::take(size_bytes));
                         file.set_size(0).await.unwrap();
                     } else {
+                        // A refusal can follow the fence that it has waited for at once.
+                        self.check_committed_usage();
                         let headroom = Self::LIMIT.bytes - self.written_bytes.get();
                         let running_bytes = Self::WRITER_COUNT * FILE_BYTES;
                         assert!(
@@ -398,18 +426,23 @@ impl Race<'_> {
         }
     }
 
+    /// Also updates `max_fenced_bytes`.
+    fn check_committed_usage(&self) {
+        let Some(leader) = self.fixture.cluster.find_leader() else { return };
+        let state = self.fixture.cluster.get_server_state(leader);
+        let Some(quota) = state.quotas.by_id().get(&USER) else { return };
+        let used = QuotaAmount::from(state.get_usage(USER).unwrap());
+        assert!(Self::LIMIT.contains(used), "usage exceeds the limit (used={used:?})");
+        let fenced = quota.credits.iter().filter(|(client_id, _)| !state.is_registered(**client_id));
+        let fenced_bytes = fenced.map(|(_, credit)| credit.bytes).sum();
+        self.max_fenced_bytes.set(self.max_fenced_bytes.get().max(fenced_bytes));
+    }
+
     /// Never returns.
-    async fn check_committed_usage(&self) {
+    async fn monitor_committed_usage(&self) {
         loop {
             sleep(Duration::from_millis(5)).await;
-            let Some(leader) = self.fixture.cluster.find_leader() else { continue };
-            let state = self.fixture.cluster.get_server_state(leader);
-            let Some(quota) = state.quotas.by_id().get(&USER) else { continue };
-            let used = QuotaAmount::from(state.get_usage(USER).unwrap());
-            assert!(Self::LIMIT.contains(used), "usage exceeds the limit (used={used:?})");
-            let fenced = quota.credits.iter().filter(|(client_id, _)| !state.is_registered(**client_id));
-            let fenced_bytes = fenced.map(|(_, credit)| credit.bytes).sum();
-            self.max_fenced_bytes.set(self.max_fenced_bytes.get().max(fenced_bytes));
+            self.check_committed_usage();
         }
     }
 
@@ -432,7 +465,7 @@ impl Race<'_> {
         tokio::select! {
             biased;
             _ = futures::future::join(join_all(writers), faults) => {}
-            () = race.check_committed_usage() => {}
+            () = race.monitor_committed_usage() => {}
             () = tokio::time::sleep_until(end_time + 10 * LEASE) => panic!("a call has not returned (seed={seed})"),
         }
         assert!(race.refusal_count.get() > 0, "the race has not reached the limit (seed={seed})");
