@@ -6,6 +6,7 @@ Usage: SCRIPT LOGMERGE_BINARY
 import json
 import signal
 import subprocess
+import tomllib
 from pathlib import Path
 
 from fixture.fences import build_user_command, evict_first_mount, list_refused_uids, run_as_user
@@ -52,7 +53,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     require(wait_until(lambda: run_command(*probe_command, check=False) != 0, 60), "the lease did not expire")
     wait_until(lambda: "disconnected" in run_logmerge(MONITOR_UID, "status", local)[1], 60)
     exit_status, output = run_logmerge(MONITOR_UID, "status", local, "--json")
-    expected = {"healthy": False, "outage": "disconnected", "refusals": refusals}
+    cluster_id = tomllib.loads((cluster.directory / "cluster.toml").read_text())["cluster_id"]
+    expected = {"healthy": False, "outage": "disconnected", "refusals": refusals, "cluster_id": cluster_id}
     checks["the mount lists them without a cluster"] = (exit_status, json.loads(output)) == (1, expected)
     for node in servers:
         cluster.signal_node(node, signal.SIGCONT)
