@@ -51,6 +51,5 @@ The `fsync` row is the writer's gain alone. The others need the shared releases 
 
 ## Failures on the way
 
-- The general simulation took 55 records in 40 seeds at first: its threads sync in 4% of their requests, and a client opens a segment only at its second sync within a lease. Two seeds in five now sync in 30%.
-- With those changes, a seed failed without any record. A commit that waits through a fence fails if the replay drops anybody's change, and the history checker did not know the changes of the
-  lock and size workloads. The checker now learns which processes have such callers.
+- The general simulation took 55 records in 40 seeds at first: its threads sync in 4% of their requests, and a client opens a segment only at its second sync within a lease. Raising that to 30% gave 228 records, of which a seal published one, since other
+  clients force a commit at once. Two seeds in five now have a workload of private appends with syncs.

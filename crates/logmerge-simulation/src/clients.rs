@@ -21,6 +21,7 @@ use crate::lock_workload::{COUNTER_PATH, increment_counter};
 use crate::model_workload::run_models;
 use crate::options::choose_value;
 use crate::size_workload::{SizeWorkload, WATCHED_PATH};
+use crate::sync_workload::{SYNC_DIRECTORY, SyncWorkload};
 use crate::version_workload::VersionWorkload;
 use crate::{History, LEASE, Random, Simulation, connect_client};
 
@@ -48,6 +49,7 @@ struct Workload {
     increment_count: Option<Arc<AtomicU64>>,
     sizes: Option<Arc<SizeWorkload>>,
     versions: Option<Arc<VersionWorkload>>,
+    syncs: Option<Arc<SyncWorkload>>,
 }
 
 impl Workload {
@@ -59,7 +61,8 @@ impl Workload {
             waits_for_admission,
             has_unrecorded_changes: self.increment_count.is_some()
                 || self.sizes.is_some()
-                || self.versions.is_some(),
+                || self.versions.is_some()
+                || self.syncs.is_some(),
         });
         let options = Options { name, wait_for_admission: waits_for_admission, ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")
@@ -84,8 +87,8 @@ impl Workload {
         let poll_object = async |index| {
             self.create_thread(&client, process_id, thread_count + index).poll_until(&self.is_stopped).await;
         };
-        let [counting_client, resizing_client] =
-            [1000, 1001].map(|id| client.with_caller(Caller { id, uid: id }));
+        let [counting_client, resizing_client, syncing_client] =
+            [1000, 1001, 1002].map(|id| client.with_caller(Caller { id, uid: id }));
         let increments = self.increment_count.as_ref().map(|count| {
             repeat_until_stopped(&counting_client, &self.history, &self.is_stopped, || {
                 increment_counter(&counting_client, count)
@@ -97,7 +100,13 @@ impl Workload {
             .sizes
             .as_ref()
             .map(|sizes| sizes.run_resizes(&resizing_client, name.clone(), &self.history, &self.is_stopped));
+        let syncs = self.syncs.as_ref().map(|syncs| {
+            repeat_until_stopped(&syncing_client, &self.history, &self.is_stopped, || {
+                syncs.append_and_sync(&syncing_client, process_id)
+            })
+        });
         futures::join!(
+            join_all(syncs),
             join_all(increments),
             join_all(resizes),
             join_all(versions),
@@ -169,6 +178,7 @@ impl<'a> Clients<'a> {
     pub async fn start(simulation: &'a Simulation, load: Load, random: &mut Random) -> Self {
         let client = connect_client(&simulation.cluster).await;
         client.create_dir(WORKLOAD_DIRECTORY).await.expect("create the workload's directory");
+        client.create_dir(SYNC_DIRECTORY).await.expect("create the directory of synced files");
         client.write(COUNTER_PATH, "").await.expect("create the counter");
         client.write(WATCHED_PATH, "").await.expect("create the watched file");
         client.close().await.expect("close");
@@ -195,6 +205,7 @@ impl<'a> Clients<'a> {
                 increment_count: random.random_bool(0.3).then(Arc::default),
                 sizes: options.seed.is_multiple_of(3).then(Arc::default),
                 versions: (load == Load::Readers || options.seed % 4 == 1).then(Arc::default),
+                syncs: (options.seed % 5 < 2).then(Arc::default),
             },
             client_count: history_client_count as usize + 1,
             thread_count,
@@ -277,6 +288,9 @@ impl<'a> Clients<'a> {
         join_all((0..PART_COUNT).map(read_part)).await;
         if let Some(versions) = &self.workload.versions {
             versions.check_all_series(&client).await;
+        }
+        if let Some(syncs) = &self.workload.syncs {
+            syncs.check_files(&client).await;
         }
         client.close().await.expect("close");
     }

@@ -19,6 +19,7 @@ mod progress;
 mod requests;
 mod size_workload;
 mod space;
+mod sync_workload;
 mod version_workload;
 
 use std::collections::BTreeMap;

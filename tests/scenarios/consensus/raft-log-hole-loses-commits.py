@@ -57,7 +57,9 @@ def read_files(cluster: NetworkCluster, file_count: int) -> dict[str, int]:
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    cluster = NetworkCluster(binary, directory, mount_count=1, settings=["raft_log_size=2MiB"])
+    # Without the intent log, each fsync adds an entry to the Raft log.
+    settings = ["raft_log_size=2MiB", "intent_record_limit=0"]
+    cluster = NetworkCluster(binary, directory, mount_count=1, settings=settings)
     leader = cluster.get_leader()
     # A leader that shuts down passes the leadership to the next index.
     follower = cluster.servers[(cluster.servers.index(leader) + 1) % 3]

@@ -72,8 +72,9 @@ def measure_cold_read(cluster, directory, file_name, port):
 
 
 def run_test(binary, directory, is_control):
-    # With this log_tree_limit each commit starts a tree, as the commits of many clients would.
-    cluster = LocalCluster(binary, directory, "--set", "log_tree_limit=1KiB", mount_count=1)
+    # With these settings each fsync starts a tree, as the commits of many clients would.
+    options = ["--set=log_tree_limit=1KiB", "--set=intent_record_limit=0"]
+    cluster = LocalCluster(binary, directory, *options, mount_count=1)
     mount_point = cluster.get_mount_point(0)
     for name in ("log", "other"):
         with open(f"{mount_point}/{name}", "wb") as file:

@@ -242,6 +242,7 @@ impl Leader {
                 ServerResponse::Done
             }
             ServerRequest::Finalize => {
+                self.sessions.publish_intent_logs().await;
                 self.propose_command(Command::MakeCut).await?;
                 self.merge_request.notify_one();
                 ServerResponse::Cut { cut_number: self.leadership.read(ClusterState::last_cut_number) }

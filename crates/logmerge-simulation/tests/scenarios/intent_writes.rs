@@ -143,6 +143,23 @@ fn recorded_file_stays_deleted_after_a_seal_and_after_a_commit() {
 }
 
 #[test]
+fn requested_merge_includes_synced_changes_and_fences_no_silent_client() {
+    run_scenario(create_intent_options(), async |simulation| {
+        let (cluster, writer) = (&simulation.cluster, start_writer(simulation).await);
+        sync_files(&writer, 0..3, 100).await;
+        // The root has two items, and each file three.
+        assert_eq!(cluster.merge_and_wait().await.main_tree.items, 2 + 3 * 3);
+        open_intent_log(cluster, &writer).await;
+        simulation.scheduler.set_paused(HOST, true);
+        timeout(LEASE, cluster.finalize_trees()).await.expect("the cut has waited for the silent client");
+        sleep(LEASE * 2).await;
+        simulation.scheduler.set_paused(HOST, false);
+        writer.close().await.unwrap();
+        assert_eq!(writer.fence_count(), 0);
+    });
+}
+
+#[test]
 fn large_sync_takes_a_commit() {
     run_scenario(create_intent_options(), async |simulation| {
         let (cluster, writer) = (&simulation.cluster, start_writer(simulation).await);

@@ -19,13 +19,15 @@ use logmerge_state::{ClusterState, Command, IntentCommand, Output};
 use logmerge_store::BlockClient;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::soft_state::StreamError;
 use super::stream::convert_refusal;
 use super::{Context, SessionService};
 
 const TICKS_PER_LEASE: u32 = 50;
+/// A requested cut waits for the clients' commits for a lease divided by this.
+const PUBLICATION_TIMEOUT_DIVISOR: u32 = 4;
 /// Each holds at most the 4 MiB of a client's segments.
 const MAX_CONCURRENT_SEALS: usize = 64;
 /// A segment is opened only if the open ones can fill at most the available space divided by this.
@@ -167,6 +169,30 @@ impl SessionService {
         futures::future::try_join3(revoke_segments, free_segments, context.fence_rolled_back_clients())
             .await
             .map(|((), (), ())| ())
+    }
+
+    /// Revokes the segments that are open now, and waits until commits have published their records. A silent client is not fenced
+    /// for that: the wait then times out.
+    pub async fn publish_intent_logs(&self) {
+        let context = &self.context;
+        let list_segments = |state: &ClusterState| {
+            let segments =
+                state.iterate_intent_segments().filter(|(client_id, _)| state.is_registered(*client_id));
+            BTreeSet::from_iter(segments.map(|(client_id, segment)| (client_id, segment.segment_id)))
+        };
+        let mut segments = context.leadership.read_async(list_segments).await;
+        let revoke_until_closed = async {
+            while !segments.is_empty() {
+                for &(client_id, SegmentId(id)) in &segments {
+                    let message = ServerIntentMessage::RevokeSegments { end_id: SegmentId(id + 1) };
+                    context.state.lock().send_message(client_id, message.into());
+                }
+                context.wait_for_intent_tick().await;
+                segments = &segments & &context.leadership.read_async(list_segments).await;
+            }
+        };
+        let limit = context.environment.settings.get_retry_base() / PUBLICATION_TIMEOUT_DIVISOR;
+        timeout(limit, revoke_until_closed).await.ok();
     }
 
     /// Calls `try_read` until it succeeds. From its first failure on, every segment is revoked and none is opened.
