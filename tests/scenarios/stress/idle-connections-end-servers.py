@@ -25,7 +25,7 @@ def main(binary, directory, is_control):
         directory,
         "--store-capacity=1GiB",
         mount_count=1,
-        settings=["raft_log_size=256KiB"],
+        settings=["raft_log_size=256KiB", "intent_record_limit=0"],
         prefix=["prlimit", "--nofile=1024:4096"],
     )
     server_line = re.search(r"servers = \[(.*?)\]", open(cluster.config_path).read(), re.S).group(1)
