@@ -52,4 +52,12 @@ The `fsync` row is the writer's gain alone. The others need the shared releases 
 ## Failures on the way
 
 - The general simulation took 55 records in 40 seeds at first: its threads sync in 4% of their requests, and a client opens a segment only at its second sync within a lease. Raising that to 30% gave 228 records, of which a seal published one, since other
-  clients force a commit at once. Two seeds in five now have a workload of private appends with syncs.
+  clients force a commit at once. Two seeds in five now have a workload of private appends with syncs: 727 records, 16 of them sealed.
+- `merge finalize` and `merge wait` missed changes that had been synced, though the manual promises them after `sync MOUNT_POINT`. A requested cut now revokes the open segments first, and fences nobody for that.
+- Three scenarios used an `fsync` loop to fill the Raft log or to make log trees. One never ended, and an expected failure passed. They now turn the intent log off. Any test that takes `fsync` for a request to the leader has this problem.
+- Reading the code showed that a client whose shard host is replaced looks in a view for directory moves and changes of owner whose announcement it may have missed. A view lacks records, so such changes take commits.
+
+## Not done
+
+- An `fsync` loop on one growing chunk writes that chunk's uncommitted bytes again in each record, up to 32 KiB. Extents as deltas would need a seal that understands chunks.
+- The changes that a commit in flight has in no record delay the acknowledgement of later records by the rest of that commit. A last record before each commit would hide that, for more store traffic.

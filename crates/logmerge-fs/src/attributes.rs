@@ -104,6 +104,9 @@ impl FileSystem {
                     // These cannot be opened.
                     _ => false,
                 };
+            if announces_owner {
+                operation.declare_announced_change();
+            }
             Ok(Some((output, is_truncating, announces_owner, operation.get_transaction())))
         };
         loop {

@@ -154,6 +154,10 @@ impl FileSystem {
                 return Ok(RenameStep::NeedsMoveLock(directories));
             }
 
+            if move_lock.is_some() && moved.iter().any(Option::is_some) {
+                operation.declare_announced_change();
+            }
+
             let mut replaced = None;
             match target {
                 Some(target) if mode == RenameMode::Exchange => {

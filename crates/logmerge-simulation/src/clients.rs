@@ -88,7 +88,7 @@ impl Workload {
             self.create_thread(&client, process_id, thread_count + index).poll_until(&self.is_stopped).await;
         };
         let [counting_client, resizing_client, syncing_client] =
-            [1000, 1001, 1002].map(|id| client.with_caller(Caller { id, uid: id }));
+            [1000, 1001, 1004].map(|id| client.with_caller(Caller { id, uid: id }));
         let increments = self.increment_count.as_ref().map(|count| {
             repeat_until_stopped(&counting_client, &self.history, &self.is_stopped, || {
                 increment_counter(&counting_client, count)

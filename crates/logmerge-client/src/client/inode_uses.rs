@@ -25,6 +25,11 @@ impl Operation<'_> {
     pub fn may_be_open_elsewhere(&self, inode: InodeNumber) -> bool {
         self.state.locks.is_open_elsewhere(inode)
     }
+
+    /// Keeps this operation out of intent records. A client that has missed the announcement of a change looks for it in a view.
+    pub fn declare_announced_change(&self) {
+        self.state.items.open().forbids_records.store(true, std::sync::atomic::Ordering::Relaxed);
+    }
 }
 
 impl Client {

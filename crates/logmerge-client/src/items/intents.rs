@@ -151,6 +151,7 @@ impl Items {
         let released_count = self.open.released_blocks.len() - self.open.recorded_block_count;
         let mut size_bytes = (released_count * size_of::<BlockRef>()) as u64;
         self.open.change_count > 0
+            && !*self.open.forbids_records.get_mut()
             && self.frozen.iter().all(|frozen| frozen.intent_number > 0)
             && self.shards.iter_mut().map(|shard| &*shard.get_mut()).all(|shard| {
                 shard.iter_unrecorded_changes().all(|(key, change)| {

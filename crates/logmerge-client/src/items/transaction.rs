@@ -1,7 +1,7 @@
 //! Uncommitted changes, and the handles through which their outcome is observed.
 
-use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicI64};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -96,6 +96,8 @@ pub(crate) struct OpenTransaction {
     /// Set by the first write since the last intent record.
     pub has_unrecorded_writes: bool,
     pub is_sync_requested: bool,
+    /// Only a commit may make the changes durable.
+    pub forbids_records: AtomicBool,
     /// How many of `released_blocks` are in intent records.
     pub recorded_block_count: usize,
     /// The part of `usage_deltas` that is in intent records.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use logmerge_fs::File;
+use logmerge_fs::{AttributeChanges, File, Owner};
 use logmerge_simulation::connect_client;
 use logmerge_testkit::NodeId;
 use tokio::time::{Instant, sleep, timeout};
@@ -156,6 +156,25 @@ fn requested_merge_includes_synced_changes_and_fences_no_silent_client() {
         simulation.scheduler.set_paused(HOST, false);
         writer.close().await.unwrap();
         assert_eq!(writer.fence_count(), 0);
+    });
+}
+
+#[test]
+fn synced_change_of_owner_is_in_the_views_of_a_client_that_has_the_file_open() {
+    run_scenario(create_intent_options(), async |simulation| {
+        let (cluster, writer) = (&simulation.cluster, start_writer(simulation).await);
+        commit_files(&writer, 0..1, 100).await;
+        let reader = connect_client(cluster).await;
+        let file = reader.open_path("file-0").await.unwrap();
+        let changes = AttributeChanges { uid: Some(7), gid: Some(7), ..AttributeChanges::default() };
+        writer.set_attributes(file.inode(), changes).await.unwrap();
+        writer.sync().await.unwrap();
+        let new_owner = Some(Owner { uid: 7, gid: 7 });
+        assert!(!reader.has_committed_change(file.inode(), new_owner, None).await.unwrap());
+        drop(file);
+        for client in [writer, reader] {
+            client.close().await.unwrap();
+        }
     });
 }
 
