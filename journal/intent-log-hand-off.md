@@ -78,6 +78,21 @@ Two cases remain 6% slower. A record only defers the commit, so a client that ch
 - One answer offered a directory shared and its time for a concurrent write. Together they left the writer no lock on an uncommitted change. An assertion caught it.
 - The slow nested directories were blamed on the reader's own writes, and a longer pause was tried. The cause was the later `rm -r`, to which the uncommitted files could not be offered.
 
+## Measurements
+
+`scripts/measure-hand-offs --warmup 8 --duration 12`: library clients and 6 shard servers, release builds, one idle 32-core host, three alternating runs each. Both builds have the intent log for `fsync`.
+So short a run deletes few files, and understates the store traffic.
+
+| Runs 1; 2; 3 | Without (63fbf62c) | With (d1e9c05a) | Target |
+|---|---|---|---|
+| First lookup p50, ms, with 4.3 ms round trips and 2 ms syncs | 34.1; 34.6; 34.3 | 24.4; 24.5; 24.5 | 17: missed |
+| Its p99 | 66.1; 51.4; 53.0 | 41.9; 41.4; 39.6 | 32: missed |
+| Raft records for each file, at 15,000 files/s | 0.099; 0.100; 0.099 | 0.014; 0.014; 0.014 | 0.03 |
+| Messages to shards | 1.115; 1.187; 1.151 | 1.132; 1.204; 1.191 | 1.2: one run is over |
+| Store traffic, bytes | 7,734; 7,677; 7,467 | 8,554; 8,096; 8,440 | |
+| The leader's output, bytes | 117; 116; 115 | 61; 61; 62 | |
+| CPU µs of servers, shard servers and stores | 293; 306; 317 | 239; 244; 240 | |
+
 ## What stands in the way
 
 The path walk. In a 12 s trace of `churn` on 48 clients and 6 shard servers, 1,866 first lookups came with 841 requests for `node-N`, 1,378 for `work`, 1,185 for the task directory and 1,725 revocations of a file's name.
