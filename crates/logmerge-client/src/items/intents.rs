@@ -47,17 +47,13 @@ pub(crate) struct PendingIntent {
 #[derive(Default)]
 pub(crate) struct Intents {
     last_number: u64,
+    /// Every record and commit up to this number is durable.
     durable_number: u64,
     /// Oldest first.
     pending: VecDeque<PendingIntent>,
 }
 
 impl Intents {
-    /// Every record and commit up to this number is durable.
-    pub fn durable_number(&self) -> u64 {
-        self.durable_number
-    }
-
     pub fn pending(&self) -> &VecDeque<PendingIntent> {
         &self.pending
     }
@@ -138,10 +134,6 @@ impl Shard {
 }
 
 impl Items {
-    pub fn intents(&self) -> &Intents {
-        &self.intents
-    }
-
     pub fn intents_mut(&mut self) -> &mut Intents {
         &mut self.intents
     }
