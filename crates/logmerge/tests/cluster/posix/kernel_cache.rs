@@ -216,22 +216,28 @@ fn paused_daemon_leaves_nothing_cached_past_its_lease() {
 #[test]
 fn stat_forces_the_commit_of_a_directory_and_a_walk_does_not() {
     run_in_own_process(|| {
-        let cluster = Cluster::start("--mounts 2 --set lease=120s --set commit_interval=60s");
-        cluster.run_script("mkdir -p mnt/0/{1..40}/child; sync mnt/0");
-        // One script runs both passes. Starting a process can wait for another test's stopped mount, until the warm-up's locks are idle.
-        let count_commits = |check: &str| {
-            let first_status = cluster.run_script(&format!(
+        for has_records in [false, true] {
+            let settings = if has_records { "" } else { "--set intent_record_limit=0B" };
+            let cluster =
+                Cluster::start(&format!("--mounts 2 --set lease=120s --set commit_interval=60s {settings}"));
+            cluster.run_script("mkdir -p mnt/0/{1..40}/child; sync mnt/0");
+            // One script runs both passes. Starting a process can wait for another test's stopped mount, until the warm-up's locks are idle.
+            let count_commits = |check: &str| {
+                let first_status = cluster.run_script(&format!(
             r#"for name in {{1..40}}; do mktemp -p mnt/0/$name; test -d mnt/1/$name/child; done > /dev/null
             "{}" status --json --config cluster.toml
             for name in {{1..40}}; do mktemp -p mnt/0/$name; {check}; done > /dev/null"#,
             env!("CARGO_BIN_EXE_logmerge")
         ));
-            let first_status: serde_json::Value = serde_json::from_str(&first_status).unwrap();
-            cluster.get_status_number("commit_count") - first_status["commit_count"].as_u64().unwrap()
-        };
-        let walk_count = count_commits("test -d mnt/1/$name/child");
-        assert!(walk_count < 40, "walk_count={walk_count}");
-        assert!(count_commits("test $(stat -c %.9Y mnt/1/$name) = $(stat -c %.9Y mnt/0/$name)") >= 40);
+                let first_status: serde_json::Value = serde_json::from_str(&first_status).unwrap();
+                cluster.get_status_number("commit_count") - first_status["commit_count"].as_u64().unwrap()
+            };
+            let walk_count = count_commits("test -d mnt/1/$name/child");
+            assert!(walk_count < 40, "walk_count={walk_count}");
+            let stat_count = count_commits("test $(stat -c %.9Y mnt/1/$name) = $(stat -c %.9Y mnt/0/$name)");
+            // An intent record can take the place of each commit. The times must be equal in both cases.
+            assert!(has_records || stat_count >= 40, "stat_count={stat_count}");
+        }
     });
 }
 
