@@ -12,5 +12,5 @@ caller instead of the first. The grace period over all threads of the host, whic
 
 **Test.** `posix::padding::append_waits_for_a_reader_that_is_no_descendant_of_an_opener`.
 
-**That test was flaky, and CI refused a submission for it.** 7 of 150 concurrent copies failed, each in round 0 and never with `--legacy-kernel`. Its set-up wrote the file and opened the reader on one mount. A RELEASE is
+**That test was flaky, and failed in CI.** 7 of 150 concurrent copies failed, each in round 0 and never with `--legacy-kernel`. Its set-up wrote the file and opened the reader on one mount. A RELEASE is
 asynchronous, so the mount could still count the writer, and gave the reader direct I/O. No page was cached, so the append rightly waited for nobody. Another mount now writes the file, and 300 of 300 copies pass. The assertion is unchanged.
