@@ -3,6 +3,7 @@
 mod diagnosis;
 mod quotas;
 mod recovery;
+mod replay_guard;
 mod stop_check;
 mod upgrade;
 

@@ -36,6 +36,9 @@ impl AdminClient {
     /// other node blocks the finalization.
     pub async fn evict_fenced_clients(&self) -> anyhow::Result<Vec<NodeVersion>> {
         let (version, mut status) = (self.max_version(), self.get_upgrade_status().await?);
+        if status.cluster_version >= version {
+            return Ok(Vec::new());
+        }
         let is_evictable = |node: &mut NodeVersion| node.is_fenced && node.version < Some(version);
         let clients = Vec::from_iter(status.nodes.extract_if(.., is_evictable));
         status.check_support(version).map_err(anyhow::Error::msg)?;

@@ -64,6 +64,9 @@ pub(crate) struct Session {
     pub commit_duration: Duration,
     /// The stores that answered the last probe are too few for a commit.
     pub lacks_writable_stores: bool,
+    /// When a load last failed for an operation whose loads had been failing for a lease. Single failures are routine while a store
+    /// is down, since a block that a merge has freed then counts as unavailable.
+    pub blocked_load_time: Option<Duration>,
 }
 
 impl Session {

@@ -5,8 +5,8 @@ use std::time::Duration;
 use logmerge_format::Version;
 use logmerge_fs::{FileSystem, LoadReport, Options, Outage};
 use logmerge_rpc::messages::{ServerRequest, SilentClients};
-use logmerge_runtime::Settings;
-use logmerge_testkit::{NodeId, TestCluster};
+use logmerge_runtime::{ByteSize, Settings};
+use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::sleep;
 
 const LEASE: Duration = Duration::from_secs(10);
@@ -95,6 +95,75 @@ async fn idle_client_has_an_outage_only_without_a_majority_of_the_stores() {
     cluster.network().heal_partitions();
     sleep(LEASE * 2).await;
     assert_eq!(client.find_outage(), None);
+}
+
+/// Returns a client without a block cache, and the paths of `directory_count` directories that another client has filled.
+async fn create_reader(
+    options: ClusterOptions,
+    directory_count: usize,
+) -> (TestCluster, FileSystem, Vec<String>) {
+    let settings = Settings { block_cache_size: ByteSize(0), ..Settings::default() };
+    let cluster = TestCluster::start_with_options(ClusterOptions { settings, ..options }).await;
+    let reader = connect_client(&cluster, "reader").await;
+    let paths = Vec::from_iter((0..directory_count).map(|index| format!("directory-{index}")));
+    for path in &paths {
+        let writer = connect_client(&cluster, "writer").await;
+        writer.create_dir(path).await.unwrap();
+        writer.write(format!("{path}/file"), vec![1; 100_000]).await.unwrap();
+        writer.close().await.unwrap();
+    }
+    (cluster, reader, paths)
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_freed_blocks_while_one_store_is_down_are_no_outage() {
+    let (cluster, reader, _) = create_reader(ClusterOptions::default(), 0).await;
+    let writer = connect_client(&cluster, "writer").await;
+    cluster.network().partition_hosts("client-0", &NodeId::Store(0).to_host());
+    cluster.set_merge_paused(true).await;
+    let mut directories = Vec::new();
+    for directory_index in 0..10 {
+        let directory = writer.create_dir(directory_index.to_string()).await.unwrap();
+        for file_index in 0..1000 {
+            writer.create(directory, file_index.to_string(), 0o644).await.unwrap();
+        }
+        directories.push(directory);
+    }
+    writer.close().await.unwrap();
+    // The locks of keys that have changed recently would be released.
+    sleep(LEASE * 10).await;
+    let mut streams = Vec::new();
+    for directory in directories {
+        let stream = reader.open_directory(directory).await.unwrap();
+        let offset = stream.read_entries(0, 1).await.unwrap()[0].1;
+        streams.push((stream, offset));
+    }
+    cluster.set_merge_paused(false).await;
+    cluster.merge_and_wait().await;
+    for (stream, offset) in streams {
+        stream.read_entries(offset, 2000).await.unwrap();
+        sleep(LEASE / 5).await;
+        assert_eq!(reader.find_outage(), None);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_that_waits_for_stores_is_an_outage_although_commits_work() {
+    let (cluster, reader, paths) =
+        create_reader(ClusterOptions { store_count: 8, ..ClusterOptions::default() }, 100).await;
+    cluster.merge_and_wait().await;
+    (0..3).for_each(|index| cluster.network().partition_hosts("client-0", &NodeId::Store(index).to_host()));
+    sleep(LEASE * 3).await;
+    assert_eq!(reader.find_outage(), None);
+    let reads = futures::future::try_join_all(paths.iter().map(|path| reader.read(format!("{path}/file"))));
+    let (result, ()) = futures::join!(reads, async {
+        sleep(LEASE * 3).await;
+        assert_eq!(reader.find_outage(), Some(Outage::StoresUnreachable));
+        cluster.network().heal_partitions();
+    });
+    result.unwrap();
+    sleep(LEASE * 2).await;
+    assert_eq!(reader.find_outage(), None);
 }
 
 #[tokio::test(start_paused = true)]

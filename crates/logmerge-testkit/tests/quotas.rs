@@ -262,6 +262,70 @@ async fn credit_of_a_fenced_client_expires_and_a_later_replay_is_not_refused() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn exit_or_eviction_of_a_fenced_client_frees_its_credit_at_once() {
+    for is_evicted in [false, true] {
+        let fixture = Fixture::start().await;
+        let (cut_off, other, file_count) = fence_holder_of_credit(&fixture).await;
+        let registration = cut_off.file_system.get_registration().unwrap();
+        let request = match is_evicted {
+            true => ServerRequest::EvictClient(registration.client_id),
+            false => ServerRequest::ReportClientExit(registration),
+        };
+        fixture.cluster.call_leader(request).await;
+        assert_eq!(other.create_until_refused(USER).await, 1000 - file_count, "is_evicted={is_evicted}");
+        assert_eq!(fixture.cluster.get_status().await.silent_clients.count, 0);
+        assert_eq!(fixture.cluster.get_leader_state().await.list_fenced_processes().count(), 0);
+    }
+}
+
+/// The writer is cut off with an uncommitted file for `outage`. Its directory becomes a project after `delay`.
+/// Returns whether the file is committed, and the duration of the project's creation.
+async fn create_project_during_outage(
+    delay: Duration,
+    outage: Duration,
+    is_guarded: bool,
+) -> (bool, Duration) {
+    let fixture @ Fixture { cluster, admin, root_client } = &Fixture::start().await;
+    let servers = ServerClient::new(cluster.create_transport("quota", Role::Admin));
+    let writer = fixture.connect_writer("writer").await;
+    writer.write_file().await.unwrap();
+    cluster.network().isolate_host("writer");
+    let create_project = async || root_client.create_project(&servers, writer.directory).await.unwrap();
+    let run_command = async {
+        // The lookup causes a fence.
+        if !delay.is_zero() {
+            futures::join!(sleep(delay), root_client.read("writer/0")).1.unwrap_err();
+        }
+        let start_time = Instant::now();
+        match is_guarded {
+            true => admin.run_between_replays(create_project, |_, _| {}).await.unwrap(),
+            false => create_project().await,
+        };
+        start_time.elapsed()
+    };
+    let end_outage = async {
+        sleep(outage).await;
+        cluster.network().heal_partitions();
+        writer.file_system.commit().await.is_ok()
+    };
+    let (is_committed, duration) = futures::join!(end_outage, run_command);
+    let project_id = root_client.get_project_id(writer.directory).await.unwrap().unwrap();
+    let used = fixture.get_used_amount(QuotaId::Project(project_id)).await;
+    assert_eq!(used.inodes, 1 + u64::from(is_committed));
+    (is_committed, duration)
+}
+
+#[tokio::test(start_paused = true)]
+async fn creation_of_a_project_waits_for_the_replay_of_a_silent_client() {
+    assert!(!create_project_during_outage(Duration::ZERO, 4 * LEASE, false).await.0);
+    for delay in [Duration::ZERO, 2 * LEASE] {
+        assert!(create_project_during_outage(delay, 4 * LEASE, true).await.0, "delay={delay:?}");
+    }
+    let (_, duration) = create_project_during_outage(Duration::ZERO, 25 * LEASE, true).await;
+    assert!((17 * LEASE..20 * LEASE).contains(&duration), "duration={duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn closed_evicted_and_idle_clients_keep_no_credit() {
     let fixture = Fixture::start().await;
     fixture.limit_inodes(USER, 1000).await;
@@ -324,6 +388,14 @@ async fn clients_cannot_change_limits_and_an_earlier_version_has_none() {
     let fixture = Fixture::start_with_options(ClusterOptions { settings, ..ClusterOptions::default() }).await;
     let error = fixture.admin.check_quota_support().await.unwrap_err();
     assert!(error.to_string().contains("logmerge upgrade finalize"), "{error}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn finalized_cluster_needs_no_eviction_while_a_store_is_down() {
+    let Fixture { cluster, admin, .. } = &Fixture::start().await;
+    cluster.stop_node(NodeId::Store(0)).await;
+    sleep(2 * LEASE).await;
+    assert!(admin.evict_fenced_clients().await.unwrap().is_empty());
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,6 +1,6 @@
 """During a remote RENAME_EXCHANGE of two mount points, getcwd succeeds with a 256-byte name that never existed.
 
-Usage: SCRIPT LOGMERGE_BINARY [--control] [--read-only]
+Usage: SCRIPT LOGMERGE_BINARY [--control] [--read-only | --remount]
 With --control the directories are not mount points.
 """
 
@@ -29,6 +29,8 @@ def run_test(binary, directory, is_control):
         os.makedirs(f"{remote}/{name}")
         if not is_control:
             run_command("mount", "-t", "tmpfs", "tmpfs", f"{local}/{name}")
+    if "--remount" in sys.argv:
+        run_command("mount", "--internal-only", "--options", "remount,ro", local)
     os.chdir(f"{local}/first")
     deadline = time.monotonic() + 5
 

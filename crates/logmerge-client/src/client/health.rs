@@ -11,16 +11,19 @@ impl Client {
     /// Returns why operations would wait for long, if they would.
     pub fn find_outage(&self) -> Option<Outage> {
         let (state, lease) = (self.shared.state.read(), self.shared.settings().lease);
+        let is_commit_stalled = state.session.commit_duration >= lease;
+        let is_load_stalled =
+            state.session.blocked_load_time.is_some_and(|time| state.get_monotonic_time() < time + lease);
         if state.process.lease.expiry() <= state.get_monotonic_time() {
             Some(Outage::Disconnected)
         } else if state.process.replay_gate.is_closed() {
             Some(Outage::Replaying)
         } else if state.session.lacks_writable_stores
-            || state.session.store_stall().is_some_and(|stall| stall.duration >= lease)
+            || state.session.store_stall().is_some() && (is_commit_stalled || is_load_stalled)
         {
             Some(Outage::StoresUnreachable)
         } else {
-            (state.session.commit_duration >= lease).then_some(Outage::CommitsStalled)
+            is_commit_stalled.then_some(Outage::CommitsStalled)
         }
     }
 

@@ -8,6 +8,8 @@
 //!   is sent under its first ticket before the pins end. From then on the oldest operation loses nothing that it is granted.
 //!   An operation also keeps the credit that it has waited for while it obtains its locks again.
 
+use std::time::Duration;
+
 use logmerge_format::{BlockError, QuotaId};
 use logmerge_rpc::messages::{CreditKind, CreditRefusal, LockMode};
 use tokio::sync::futures::Notified;
@@ -48,6 +50,8 @@ pub(crate) struct Runner<'a> {
     /// Set while the state may hold a context for the operation.
     operation_id: Option<OperationId>,
     read_retries: ReadRetries,
+    /// When the first of the operation's latest consecutive loads failed for lack of a replica.
+    first_load_failure_time: Option<Duration>,
     blocks: LoadedBlocks,
     unpinned_round_count: usize,
     /// The operation passes the [`ReplayGate`](crate::replay::ReplayGate), and also runs while the client is closing.
@@ -60,6 +64,7 @@ impl<'a> Runner<'a> {
             shared,
             operation_id: None,
             read_retries: ReadRetries::default(),
+            first_load_failure_time: None,
             blocks: LoadedBlocks::default(),
             unpinned_round_count: 0,
             is_replay: false,
@@ -259,12 +264,21 @@ impl<'a> Runner<'a> {
                         if matches!(error, BlockError::Unavailable(_) | BlockError::BadSector(_)) {
                             let now = state.get_monotonic_time();
                             state.revocation_delays.record_load_failure(now);
+                            if now
+                                >= *self.first_load_failure_time.get_or_insert(now)
+                                    + self.shared.settings().lease
+                            {
+                                state.session.blocked_load_time = Some(now);
+                            }
                         }
                         state.answer_revocations();
                     }
                     self.read_retries.wait_for_retry(self.shared, error).await?;
                 }
-                result => result?,
+                result => {
+                    self.first_load_failure_time = None;
+                    result?
+                }
             },
         }
         Ok(())

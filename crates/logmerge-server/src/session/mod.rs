@@ -362,7 +362,10 @@ impl SessionService {
         if let Some(lease) = self.context.get_lease(client_id) {
             lease.lock().stop_renewals();
         }
-        eviction.await.map(|_| self.context.fenced_clients.lock().remove_client(client_id))
+        eviction.await?;
+        self.context.fenced_clients.lock().remove_client(client_id);
+        self.context.state.lock().queue_quota_event(QuotaEvent::ClientStopped(client_id));
+        Ok(())
     }
 
     /// Fences at once a client that is known to answer from no cache.
@@ -375,9 +378,15 @@ impl SessionService {
         let ClientRegistration { client_id, position, generation_nonce } = registration;
         let record =
             WitnessRecord { position, generation_nonce, time: SystemTime::UNIX_EPOCH, store_count: 0 };
-        if !self.context.lacks_client_position(record).await? && self.context.get_lease(client_id).is_some() {
+        let is_fenced_process =
+            |state: &ClusterState| state.list_fenced_processes().any(|(id, _)| id == client_id);
+        if !self.context.lacks_client_position(record).await?
+            && (self.context.get_lease(client_id).is_some()
+                || self.context.leadership.read(is_fenced_process))
+        {
             tracing::warn!(client_id = client_id.0, "fencing a client whose process has exited");
             self.fence_stopped_client(client_id).await?;
+            self.context.fenced_clients.lock().remove_client(client_id);
         }
         Ok(())
     }

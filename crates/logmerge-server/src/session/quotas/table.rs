@@ -37,7 +37,10 @@ impl QuotaEvent {
     fn may_release_credit(&self) -> bool {
         matches!(
             self,
-            Self::Timer | Self::ClientFenced(_) | Self::Message(_, ClientQuotaMessage::FinishReplay(_))
+            Self::Timer
+                | Self::ClientFenced(_)
+                | Self::ClientStopped(_)
+                | Self::Message(_, ClientQuotaMessage::FinishReplay(_))
         )
     }
 }

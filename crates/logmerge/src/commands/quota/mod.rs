@@ -7,7 +7,7 @@ mod targets;
 use anyhow::{Context, bail, ensure};
 use clap::ArgGroup;
 use logmerge_admin::AdminClient;
-use logmerge_format::QuotaId;
+use logmerge_format::{ClientId, InodeNumber, QuotaId};
 use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::messages::{LimitChange, QuotaAmount, QuotaStatus};
 use logmerge_rpc::{ServerClient, Transport};
@@ -63,6 +63,14 @@ enum Action {
     },
 }
 
+fn report_silent_client(client_id: ClientId, name: &str) {
+    eprintln!(
+        "waiting: client {client_id} ({}) is silent, and changing the tree could discard its uncommitted changes. \
+         If it is gone for good, run `logmerge clients evict {client_id}`",
+        name.escape_debug()
+    );
+}
+
 struct QuotaTool {
     transport: Transport,
     admin: AdminClient,
@@ -77,6 +85,16 @@ impl QuotaTool {
         Ok(self.client.get_or_try_init(connect).await?)
     }
 
+    async fn find_project(&self, directory: InodeNumber) -> anyhow::Result<Option<QuotaStatus>> {
+        Ok(self.admin.list_quotas().await?.into_iter().find(|status| status.directory == Some(directory)))
+    }
+
+    async fn create_project(&self, directory: InodeNumber) -> anyhow::Result<QuotaId> {
+        let (client, servers) = (self.get_client().await?, ServerClient::new(self.transport.clone()));
+        let walk = async || client.create_project(&servers, directory).await;
+        Ok(QuotaId::Project(self.admin.run_between_replays(walk, report_silent_client).await??))
+    }
+
     async fn set_limit(&self, target: &Target, change: LimitChange) -> anyhow::Result<()> {
         let spinner = create_spinner("waiting for the usage to be counted");
         self.admin.wait_for_usage().await?;
@@ -84,9 +102,12 @@ impl QuotaTool {
             Subject::Id(id) => id,
             Subject::Directory(path) => {
                 spinner.set_message("assigning each inode of the tree to the project");
-                let (client, servers) = (self.get_client().await?, ServerClient::new(self.transport.clone()));
-                let result = client.create_project(&servers, resolve_directory(client, path).await?).await;
-                QuotaId::Project(result.with_context(|| format!("create project failed (path={path:?})"))?)
+                let directory = resolve_directory(self.get_client().await?, path).await?;
+                match self.find_project(directory).await? {
+                    Some(QuotaStatus { id, used: Some(_), .. }) => id,
+                    _ => (self.create_project(directory).await)
+                        .with_context(|| format!("create project failed (path={path:?})"))?,
+                }
             }
         };
         spinner.set_message("waiting for every client to enforce the limit");
@@ -101,8 +122,7 @@ impl QuotaTool {
             Subject::Id(id) => self.admin.get_quota(id).await?,
             Subject::Directory(path) => {
                 let directory = resolve_directory(self.get_client().await?, path).await?;
-                let mut quotas = self.admin.list_quotas().await?.into_iter();
-                let project = quotas.find(|status| status.directory == Some(directory));
+                let project = self.find_project(directory).await?;
                 project
                     .with_context(|| format!("the directory is not the top of a project (path={path:?})"))?
             }
@@ -112,10 +132,9 @@ impl QuotaTool {
         if let Some(directory) = directory {
             let _spinner = create_spinner("removing each inode of the tree from the project");
             let (client, servers) = (self.get_client().await?, ServerClient::new(self.transport.clone()));
-            client
-                .remove_project(&servers, directory)
-                .await
-                .with_context(|| format!("remove {id} failed"))?;
+            let walk = async || client.remove_project(&servers, directory).await;
+            let result = self.admin.run_between_replays(walk, report_silent_client).await?;
+            result.with_context(|| format!("remove {id} failed"))?;
         }
         print_line(format!("removed the quota of {id}"))
     }

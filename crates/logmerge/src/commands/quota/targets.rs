@@ -51,27 +51,33 @@ fn parse_group(text: &str) -> anyhow::Result<u32> {
         .or_else(|_| Ok(Group::from_name(text)?.context("this machine knows no such group")?.gid.as_raw()))
 }
 
-/// Returns `None` unless `path` exists on this machine, at or below a logmerge mount.
-async fn find_mounted_inode(file_system: &FileSystem, path: &Path) -> anyhow::Result<Option<InodeNumber>> {
-    let Ok(local_path) = path.canonicalize() else { return Ok(None) };
-    for ancestor in local_path.ancestors() {
+/// Whether the longest prefix of `path` that exists on this machine is at or below a logmerge mount.
+fn is_below_mount(path: &Path) -> anyhow::Result<bool> {
+    let prefix = std::path::absolute(path)?.ancestors().find_map(|prefix| prefix.canonicalize().ok());
+    for ancestor in prefix.iter().flat_map(|prefix| prefix.ancestors()) {
         if is_mounted(ancestor)? {
-            let cluster_id = file_system.cluster_id();
-            let status = read_mount_status(&local_path, 3 * file_system.environment().settings.lease).await?;
-            ensure!(
-                status.cluster_id == Some(cluster_id),
-                "the path is in a mount of another cluster (path={path:?}, expected_cluster_id={cluster_id})"
-            );
-            return Ok(Some(InodeNumber(local_path.metadata()?.ino())));
+            return Ok(true);
         }
     }
-    Ok(None)
+    Ok(false)
+}
+
+async fn find_mounted_inode(file_system: &FileSystem, path: &Path) -> anyhow::Result<InodeNumber> {
+    let local_path = (path.canonicalize())
+        .with_context(|| format!("resolve the path below a logmerge mount failed (path={path:?})"))?;
+    let cluster_id = file_system.cluster_id();
+    let status = read_mount_status(&local_path, 3 * file_system.environment().settings.lease).await?;
+    ensure!(
+        status.cluster_id == Some(cluster_id),
+        "the path is in a mount of another cluster (path={path:?}, expected_cluster_id={cluster_id})"
+    );
+    Ok(InodeNumber(local_path.metadata()?.ino()))
 }
 
 pub async fn resolve_directory(file_system: &FileSystem, path: &Path) -> anyhow::Result<InodeNumber> {
-    let inode = match find_mounted_inode(file_system, path).await? {
-        Some(inode) => inode,
-        None => file_system.resolve_path(path).await.with_context(|| {
+    let inode = match is_below_mount(path)? {
+        true => find_mounted_inode(file_system, path).await?,
+        false => file_system.resolve_path(path).await.with_context(|| {
             format!("the path is neither below a logmerge mount nor in the file system (path={path:?})")
         })?,
     };
