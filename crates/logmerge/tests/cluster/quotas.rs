@@ -80,8 +80,11 @@ fn owners_are_limited_by_name_or_number_and_invalid_input_changes_nothing() {
     }
     // A relative path in a mount does not start at the root of the file system.
     let mut command = cluster.create_command("quota set --path outer --bytes 1G");
-    let output = command.current_dir(cluster.get_path("mnt/0/outer")).output().unwrap();
-    assert!(String::from_utf8_lossy(&output.stderr).contains("No such file or directory"), "{output:?}");
+    command
+        .current_dir(cluster.get_path("mnt/0/outer"))
+        .env("LOGMERGE_CONFIG", cluster.get_path("cluster.toml"));
+    let message = String::from_utf8(command.output().unwrap().stderr).unwrap();
+    assert!(message.contains("resolve the path below a logmerge mount failed"), "message={message:?}");
     assert_eq!(cluster.run_command("quota list"), listing);
 
     cluster.run_command("quota remove --user 0");
