@@ -218,8 +218,9 @@ fn describe_pending_intent_log(log: &PendingIntentLog) -> String {
     let stores = Vec::from_iter(log.stores.iter().map(ToString::to_string)).join(", ");
     let advice = match &log.seal_error {
         Some(error) => format!(
-            "It keeps its locks until the leader has published them: {error}. Start those stores, on an empty data directory \
-             only if the disk is lost."
+            "It keeps its locks until the leader has published them: {error}. After a failover or a restart, all other clients \
+             can wait too, and neither a drain nor an eviction helps. Start those stores, on an empty data directory only if the disk \
+             is lost."
         ),
         None => format!("If this lasts, check that it reaches the stores, or evict it. {STORE_WARNING}"),
     };
