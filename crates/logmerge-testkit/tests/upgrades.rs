@@ -333,7 +333,13 @@ async fn create_fenced_client(cluster: &TestCluster, version: Version) -> FileSy
     commit_file(&client, "committed").await;
     client.write("uncommitted", "contents").await.unwrap();
     cluster.network().isolate_host(ISOLATED_HOST);
-    sleep(3 * LEASE).await;
+    // A silent client is fenced after one lease only if another one waits for it.
+    let reader = connect_client(cluster).await.unwrap();
+    reader.read("uncommitted").await.unwrap_err();
+    reader.close().await.unwrap();
+    sleep(LEASE).await;
+    let status = cluster.get_upgrade_status().await;
+    assert_eq!(status.nodes.iter().filter(|node| node.is_fenced).count(), 1, "{status:#?}");
     client
 }
 
