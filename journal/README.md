@@ -27,6 +27,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [synchronous-commits](synchronous-commits.md) | Commit each change before its reply | No completed call is lost, at several commits for each file | Only for removals by users of `fcntl` locks |
 | [client-deadlines](client-deadlines.md) | One deadline for every request to a client | A client that reaches no store is fenced within two leases | Yes |
 | [replay](replay.md) | A fenced client repeats its uncommitted operations, and compares every answer | No loss unless another node changed an input; clean in 18 of 22 fences under `pipeline` | Yes |
+| [cancelled-names](cancelled-names.md) | A name that one transaction creates and removes counts as changed until its commit | A replay no longer brings back a name whose removal another node has seen | Yes |
 | [unseen-replays](unseen-replays.md) | A replay is also clean if nobody was granted a key that it writes; it compares the answers after a store | An ancestor's time refuses nobody; no `pipeline` change was dropped in 20 fences | Yes |
 | [fenced-lock-history](fenced-lock-history.md) | Replicate the lock grants since a fence; give a sweep a permit; refuse the uid of a failed writeback | Three losses are gone | Yes |
 | [dead-clients](dead-clients.md) | The watchdog reports a killed mount | Its files wait 0.05 s instead of 10 s. The loss of the leader with a client is unsolved | Yes |

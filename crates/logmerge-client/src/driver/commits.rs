@@ -102,13 +102,16 @@ impl Commit {
         self.transactions.last().expect("a commit has a transaction")
     }
 
-    /// The last change of each key, in key order.
+    /// The last change of each key, in key order. Omits the cancelled names, unless the log tree would then be empty.
     fn list_changes(&self) -> Vec<(&Key, &Change)> {
         let mut changes =
             Vec::from_iter(self.transactions.iter().rev().flat_map(|frozen| frozen.changes.iter()));
         changes.sort_by_key(|(key, _)| *key);
         if self.transactions.len() > 1 {
             changes.dedup_by_key(|(key, _)| *key);
+        }
+        if changes.iter().any(|(_, change)| !change.is_cancelled_name) {
+            changes.retain(|(_, change)| !change.is_cancelled_name);
         }
         changes
     }

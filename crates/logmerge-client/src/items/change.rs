@@ -22,6 +22,9 @@ pub(crate) struct Change {
     pub uses_delete_credit: bool,
     /// An intent record of its transaction has the key, so a deletion needs a marker.
     pub has_recorded_key: bool,
+    /// It deletes a name that only its own transaction has created, so the commit omits it. It keeps other clients from reading
+    /// that name until it is durable, since a replay can repeat the creation without the deletion.
+    pub is_cancelled_name: bool,
 }
 
 pub(crate) type Changes = BTreeMap<Key, Change>;

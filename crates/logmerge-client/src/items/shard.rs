@@ -151,10 +151,16 @@ impl Shard {
                 || self.committed.get(&key, tick) == Some(None),
                 |frozen| frozen.value.is_none(),
             );
+        let cancels_name =
+            deletes_nothing && key.kind() == Some(KeyKind::DirectoryEntry) && self.open.contains_key(&key);
+        // One commit can have several transactions, and takes only the last change of each key.
+        change.is_cancelled_name =
+            cancels_name && !self.frozen.iter().any(|(_, changes)| changes.contains_key(&key));
+        let is_discarded = deletes_nothing && !cancels_name;
         if let Some(keys) = &mut self.unrecorded_keys {
-            _ = if deletes_nothing { keys.remove(&key) } else { keys.insert(key.clone()) };
+            _ = if is_discarded { keys.remove(&key) } else { keys.insert(key.clone()) };
         }
-        let replaced = if deletes_nothing {
+        let replaced = if is_discarded {
             self.open.remove(&key)
         } else {
             growth.add_changes(1, change.compute_credit(&key, settings));

@@ -267,7 +267,9 @@ impl LockUsage {
         let LockUsage { single_names, created_names, .. } = self;
         if !created_names.is_empty() {
             let deleted = changes.iter().filter(|(key, change)| {
-                change.value.is_none() && key.kind() == Some(KeyKind::DirectoryEntry)
+                change.value.is_none()
+                    && !change.is_cancelled_name
+                    && key.kind() == Some(KeyKind::DirectoryEntry)
             });
             single_names[1].extend(deleted.filter_map(|(key, _)| created_names.take(key)));
         }

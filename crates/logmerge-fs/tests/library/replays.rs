@@ -115,6 +115,26 @@ async fn every_kind_of_change_survives_a_fence_and_no_call_fails() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn name_whose_removal_another_client_has_seen_is_not_created_again() {
+    for is_renamed in [false, true] {
+        let fixture @ Fixture { local, remote, .. } = &Fixture::start(&[]).await;
+        local.write("temporary", "local").await.unwrap();
+        local.write("data", "local").await.unwrap();
+        match is_renamed {
+            true => local.rename_path("temporary", "renamed").await.unwrap(),
+            false => local.remove_file("temporary").await.unwrap(),
+        }
+        assert_eq!(fixture.read_remote("temporary").await, None);
+        fixture.fence_local().await;
+        // A replay would stop at the write of `data`.
+        remote.write("data", "remote").await.unwrap();
+        let refusals = fixture.rejoin().await;
+        assert_eq!(fixture.read_remote("temporary").await, None, "is_renamed={is_renamed}");
+        assert_eq!((refusals, fixture.read_remote("renamed").await.is_some()), (Vec::new(), is_renamed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn marker_is_not_published_without_its_data() {
     let fixture @ Fixture { local, remote, .. } = &Fixture::start(&[]).await;
     for path in ["first", "data", "done"] {
