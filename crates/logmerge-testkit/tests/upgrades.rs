@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use logmerge_check::fsck::{FsckOptions, check_cluster};
 use logmerge_format::{ClientId, Version};
-use logmerge_fs::{FileSystem, Options};
+use logmerge_fs::{ErrorKind, FileSystem, Options};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{NodeKind, ServerRequest};
 use logmerge_runtime::simulated::SimulatedDisk;
@@ -384,6 +384,7 @@ async fn calls_of_an_evicted_old_client_fail_with_the_cause_after_the_finalizati
         sleep(LEASE).await;
         cluster.network().heal_partitions();
     });
+    assert_eq!(client.commit().await.unwrap_err().kind(), ErrorKind::Fenced, "the loss is reported once");
     for error in [waiting_read.unwrap().unwrap_err(), client.commit().await.unwrap_err()] {
         assert!(error.to_string().contains(&format!("cluster_version={NEW}, max_version={OLD}")), "{error}");
     }
