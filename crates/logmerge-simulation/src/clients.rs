@@ -55,6 +55,7 @@ struct Workload {
 impl Workload {
     async fn connect_client(&self, transport: Transport, name: String, process_id: ProcessId) -> FileSystem {
         let waits_for_admission = process_id.is_multiple_of(2);
+        self.history.add_process_metrics(process_id, transport.environment().metrics.clone());
         self.history.append_record(Record::Start {
             process_id,
             client_name: name.clone(),

@@ -1,10 +1,12 @@
 //! Records the clients' requests and the servers' events, and prints the log lines that `RUST_LOG` selects.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use logmerge_check::history::{HistoryReport, Record, check_history, parse_event};
+use logmerge_check::history::{HistoryReport, ProcessId, Record, check_history, parse_event};
 use logmerge_check::workload::Recorder;
+use logmerge_runtime::Metrics;
 use logmerge_state::EVENT_TARGET;
 use logmerge_testkit::Scheduler;
 use parking_lot::Mutex;
@@ -27,13 +29,14 @@ pub struct History {
     /// The time and the JSON log line of each event.
     events: watch::Sender<Vec<(u64, String)>>,
     pub(crate) shortages: SpaceShortages,
+    process_metrics: Arc<Mutex<BTreeMap<ProcessId, Arc<Metrics>>>>,
 }
 
 impl History {
     /// Records the events of this thread until the guard is dropped.
     pub(crate) fn start_recording(scheduler: Scheduler) -> (Self, DefaultGuard) {
-        let (last_time, records, events, shortages) = Default::default();
-        let history = Self { scheduler, last_time, records, events, shortages };
+        let (last_time, records, events, shortages, process_metrics) = Default::default();
+        let history = Self { scheduler, last_time, records, events, shortages, process_metrics };
         let writer = history.clone();
         let events = fmt::layer()
             .json()
@@ -63,10 +66,22 @@ impl History {
         self.events.borrow().iter().filter(|(_, line)| line.contains(pattern)).count() as u64
     }
 
+    pub(crate) fn add_process_metrics(&self, process_id: ProcessId, metrics: Arc<Metrics>) {
+        self.process_metrics.lock().insert(process_id, metrics);
+    }
+
     pub(crate) fn check_promises(&self) -> HistoryReport {
+        let mut records = self.get_records();
+        // An unrecorded change explains a failed commit only if a replay of that process has dropped an operation.
+        for record in &mut records {
+            if let Record::Start { process_id, has_unrecorded_changes: has_changes @ true, .. } = record {
+                let metrics = &self.process_metrics.lock()[process_id];
+                *has_changes = metrics.read_counter("client_dropped_operations") > Some(0);
+            }
+        }
         let lines = self.events.borrow();
         let events = lines.iter().map(|(time, line)| parse_event(line, *time).ok().flatten().expect(line));
-        check_history(&self.records.lock(), &events.collect::<Vec<_>>(), 0)
+        check_history(&records, &events.collect::<Vec<_>>(), 0)
     }
 
     /// Returns the line of the next event called `name`.
