@@ -29,7 +29,8 @@ def create_files(directory: Path) -> None:
 
 
 def run_test(binary: str, directory: Path, is_control: bool) -> bool:
-    cluster = NetworkCluster(binary, directory, mount_count=1)
+    # An intent record would complete the fsync without the leader.
+    cluster = NetworkCluster(binary, directory, mount_count=1, settings=["intent_record_limit=0"])
     start_process(create_files, cluster.get_mount_point(0))
     require(wait_until(lambda: fsync_times[0], 30), "the first fsync did not return")
     leader = cluster.get_leader()

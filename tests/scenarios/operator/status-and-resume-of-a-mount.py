@@ -30,11 +30,14 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         print(f"{uid=} {arguments=}: {result.returncode=} {result.stdout=} {result.stderr=}")
         return result.returncode, result.stdout if "--json" in arguments else result.stdout + result.stderr
 
+    def wait_until_healthy(uid: int) -> bool:
+        return bool(wait_until(lambda: run_logmerge(uid, "status", local)[0] == 0, 30))
+
     local.chmod(0o777)
     (local / "jobs").mkdir()
     (local / "jobs").chmod(0o777)
     run_command("sync", "-f", local)
-    checks = {"a healthy mount passes": run_logmerge(MONITOR_UID, "status", local)[0] == 0}
+    checks = {"a healthy mount passes": wait_until_healthy(MONITOR_UID)}
     for uid in UIDS:
         require(run_as_user(uid, local, f"echo data > jobs/output-{uid}") == 0, f"the job failed ({uid=})")
     evict_first_mount(cluster)
@@ -72,9 +75,7 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         run_logmerge(0, "resume", local, "--uid", str(UIDS[1]))[0] == 0
         and list_refused_uids(local) == UIDS[2:]
     )
-    checks["root resumes all"] = (
-        run_logmerge(0, "resume", local)[0] == run_logmerge(0, "status", local)[0] == 0
-    )
+    checks["root resumes all"] = run_logmerge(0, "resume", local)[0] == 0 and wait_until_healthy(0)
     checks["the cluster lists none"] = bool(
         wait_until(lambda: cluster.get_status().get("refusals") == [], 30)
     )

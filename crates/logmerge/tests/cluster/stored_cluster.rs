@@ -254,7 +254,13 @@ fn check_stored_cluster(format_version: u8) {
     cluster.run_command("fsck --read-data");
     cluster.run_command("merge resume");
     cluster.run_command("merge wait");
-    cluster.run_command("upgrade finalize --evict-fenced");
+    // From format 4 on, the archive records its mounts, which were killed.
+    if format_version >= 4 {
+        cluster.assert_command_fails("upgrade finalize", "may return with uncommitted changes");
+        cluster.run_command("upgrade finalize --evict-fenced");
+    } else {
+        cluster.run_command("upgrade finalize");
+    }
     assert_eq!(list_files(&cluster, 1), expected_listing);
     let expected_value = format!("format {format_version}").into_bytes();
     let mut value = vec![0; expected_value.len()];

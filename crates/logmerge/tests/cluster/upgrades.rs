@@ -122,6 +122,8 @@ fn fenced_old_mount_blocks_the_finalization_and_exits_with_the_cause_if_it_was_e
         NODES.into_iter().for_each(|node| stop_node(&cluster, node, Signal::TERM));
         start_stopped_nodes(&cluster, NEW);
         wait_until(|| count_nodes(&cluster, NEW) == NODES.len() + 2 && count_nodes(&cluster, OLD) == 1);
+        // The call waits until the mount has rejoined, if the restart has fenced it.
+        cluster.run_script("touch mnt/0/rejoined; sync mnt/0/rejoined");
         cluster.assert_command_fails("upgrade finalize --evict-fenced", "mnt/0) supports only version");
 
         cluster.run_script("touch mnt/0/file");
