@@ -120,3 +120,53 @@ With both fixes on the same machines, the leader sent 16 snapshots, one to each 
 4. Does `populate` reach 2 billion items with the shard feed?
 
 The layout stays at 600 mounts, so that the tables compare. `populate` left its machines 82% idle, so it runs on 60 of them, and the other 90 are added afterward.
+
+### Results: ea211b9c
+
+One run each, in the order of the columns, on the same machines. `populate` built **2 billion items in 530 s** (hosts: half 497, 90% 518, the last 529), with no throttled commit. No run had a wrong answer, an error or a lost host,
+and each verified its remaining files. None is long enough to count as sustained. The series took 215 core-hours.
+
+| | 40,500 offered; 150 + 60 s | Unlimited, 4 threads | Unlimited, 12 threads | Unlimited, 4 threads, remounted without the intent log |
+|---|---|---|---|---|
+| Started a second; with the tail | 40,486; 40,249 | 92,000; 39,720 | **133,900; 84,735** | 107,600; 57,592 |
+| Limit, as counted above | The offered rate | 1,300,000 | 1,350,000, the leader's | 1,300,000 |
+| Half of the hosts, 90%, the last had finished, s. The unlimited loads ended at 50 | 210, 210, 210 | 79.2, 81.6, 82.8 | 61.6, 63.2, 64.4 | 67.9, 70.6, 71.6 |
+| First lookup p50 / p99, ms | **22 / 180** | 39 / 463 | 73 / 776 | 46 / 411 |
+| Rename into a shared directory; `unlink` of another node's file, p50 / p99, ms | 10 / 98; 17 / 185 | 10 / 338; 38 / 617 | 95 / 940; 72 / 759 | 10 / 177; 39 / 466 |
+| Longest call, s | 0.7 | 1.8 | 3.2 | 1.4 |
+| Clients: % computing, in the kernel, stolen, idle | 9, 16, 13, 62 | 8, 14, 10, 68 | 19, 27, 9, 45 | 12, 20, 10, 58 |
+| Shard servers: the same | 9, 20, 13, 58 | 9, 16, 10, 65 | 19, 26, 10, 45 | 13, 20, 8, 59 |
+| Stores: the same, and idle for a disk | 7, 24, 13, 53, 3 | 5, 20, 13, 59, 2 | 8, 26, 11, 52, 3 | 6, 20, 13, 59, 2 |
+| The busiest server: % busy; MB/s sent | 46; 10 | 48; 10 | 56; 17 | 56; 13 |
+| CPU µs for each file: caller, mount, shard servers, stores, servers | 765, 2,082, 164, 250, 53 | 538, 1,886, 169, 206, 49 | 588, 1,900, 159, 132, 35 | 575, 1,904, 162, 155, 41 |
+| For each file: commits, intent records, shard messages | 0.018, 0.083, 1.9 | 0.026, 0.018, 2.4 | 0.020, 0.017, 2.5 | 0.048, 0, 2.3 |
+| Mean wait, ms: a grant, a revocation, a commit at the leader | 3.4, 6.7, 9 | 6.1, 10.5, 12 | 7.8, 14.3, 22 | 5.9, 9.0, 25 |
+| A caller's ms for each file: local calls; calls that need another node | 4.6; 8.4 | 5.9; 20.8 | 12.0; 42.3 | 5.3; 17.2 |
+| The oldest unmerged commit, s | 18 | 37 | 35 | 39 |
+
+The unlimited runs had lifetimes × 0.15, and 25 + 25 s. Their shares of time include the tail.
+
+**The answers.**
+
+1. **The intent log showed no gain at saturation; its run was 15% slower.** It halves the commits, but only 0.018 records were written for each file, against 0.083 at the offered rate. Why so few was not traced.
+   The pair is also confounded. In the run with the log, two shard servers had 27 and 37% steal time, and their requests waited 213 s in all for the feed, against about 4 s without it. The other run had fresh mounts.
+   At the offered rate, on twice the items and with twice the steal time of the previous series, the first lookup fell from 30 / 375 to 22 / 180 ms, and a commit's wait from 23 to 9 ms. That has no control on the same machines.
+2. **The probes were not the whole tail.** The p99 is still 8 times the median, and a local `create` has a p99 of 25 times its median, which no other node causes. Steal time is the suspect, and was not separated.
+3. **No role is saturated at 134,000 files/s.** Three times the threads gave a quarter to a half more, and the rename into a shared directory went from 10 to 95 ms. It is then the largest cost, at 17 of a caller's 54 ms.
+   The busiest shard server was 77% busy against a mean of 55%. Whether the hot directories' shards or their holders form that queue is the next question.
+4. `populate` no longer collapses.
+
+The leader's runtime threads used 0.3 to 0.4 cores. Its profile was flat, so the earlier 1.0 did not recur and stays unexplained.
+
+**Why the last were last.** There is no tail among the hosts: the last ends 1 to 2% after the 90%, and it was each time a machine with over 60% steal time. But all of them need 12 to 29 s after an unlimited load,
+for the reads and deletes that are queued behind the creates. So the rate with the tail is the honest one.
+
+**What stands in the way of 200,000 files/s.**
+
+| Obstacle | Measurement |
+|---|---|
+| Callers wait for other nodes | 78% of their time at the peak, with every group of machines 45% idle or more |
+| Renames into shared directories queue | Ten times the median for three times the threads |
+| One slow shard server delays everybody | Mean grants of 13 and 25 ms on the two with the most steal time, against 1 to 5 ms on most |
+| Merging was not shown to keep up above 40,000 | Unmerged bytes grew to 9 to 12 GB, and first fell after about 45 s. The runs were too short to say whether that is flat |
+| The mount's CPU time is twice its target | 1.9 ms for each file: 200,000 files/s would take 500 of the 600 client cores, callers included |
