@@ -149,7 +149,7 @@ The unlimited runs had lifetimes × 0.15, and 25 + 25 s. Their shares of time in
 **The answers.**
 
 1. **The intent log showed no gain at saturation; its run was 15% slower.** It halves the commits, but only 0.018 records were written for each file, against 0.083 at the offered rate. Why so few was not traced.
-   The pair is also confounded. In the run with the log, two shard servers had 27 and 37% steal time, and their requests waited 213 s in all for the feed, against about 4 s without it. The other run had fresh mounts.
+   The pair is also confounded. In the run with the log, two shard servers had 27 and 37% steal time, and their requests waited 213 s in all for the feed, against about 5 s without it. The other run had fresh mounts.
    At the offered rate, on twice the items and with twice the steal time of the previous series, the first lookup fell from 30 / 375 to 22 / 180 ms, and a commit's wait from 23 to 9 ms. That has no control on the same machines.
 2. **The probes were not the whole tail.** The p99 is still 8 times the median, and a local `create` has a p99 of 25 times its median, which no other node causes. Steal time is the suspect, and was not separated.
 3. **No role is saturated at 134,000 files/s.** Three times the threads gave a quarter to a half more, and the rename into a shared directory went from 10 to 95 ms. It is then the largest cost, at 17 of a caller's 54 ms.
@@ -158,7 +158,10 @@ The unlimited runs had lifetimes × 0.15, and 25 + 25 s. Their shares of time in
 
 The leader's runtime threads used 0.3 to 0.4 cores. Its profile was flat, so the earlier 1.0 did not recur and stays unexplained.
 
-**Why the last were last.** There is no tail among the hosts: the last ends 1 to 2% after the 90%, and it was each time a machine with over 60% steal time. But all of them need 12 to 29 s after an unlimited load,
+In the minute of the unmounts, the mounts logged 14,750 inode invalidations that failed with `EINVAL`. That kernel probably answers so for an ended connection, which was not checked.
+One client also lost a shard server near the end of the 12-thread run, and its shard was moved.
+
+**Why the last were last.** There is no tail among the hosts: the last ends 1 to 2% after the 90%, and in each unlimited run it had over 60% steal time. But half of them need 12 to 29 s after that load,
 for the reads and deletes that are queued behind the creates. So the rate with the tail is the honest one.
 
 **What stands in the way of 200,000 files/s.**

@@ -16,7 +16,7 @@ from catalog import RUNNER_DIRECTORY, list_scenarios, read_scenario_source
 
 SLOTS_PER_CORE = 8
 # Leases and timeouts run in real time, so the cores must have room for bursts.
-CPU_UTILIZATION = float(os.environ.get("LOGMERGE_TEST_UTILIZATION", "0.9"))
+CPU_UTILIZATION = float(os.environ.get("LOGMERGE_TEST_UTILIZATION", "0.8"))
 REAL_TIME_GROUP = "@tool:schedule:real-time"
 REAL_TIME_SOURCE_PATTERN = r"sched_setaffinity|fixture\.scheduling|SCHED_FIFO"
 REAL_TIME_TESTS = [
