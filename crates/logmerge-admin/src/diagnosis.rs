@@ -447,7 +447,8 @@ mod tests {
         assert_problem(|status| status.pending_intent_logs.push(Default::default()), "or evict it");
         assert_problem(
             |status| status.pending_intent_logs.push_mut(Default::default()).seal_error = Some("EIO".into()),
-            "EIO. Start those stores",
+            "EIO. After a failover or a restart, all other clients can wait too, and neither a drain nor an eviction helps. \
+             Start those stores",
         );
         assert_problem(|status| status.space.capacity_bytes = 1000, "add a store");
         assert_problem(|status| status.backlog.trees = 7000, "throttled");
