@@ -115,7 +115,7 @@ fn writers_of_one_file_finish_when_the_space_suffices_for_one_at_a_time() {
         cluster.merge_and_wait().await;
         // A lock transfer now takes longer than the leader waits before it revokes new credit.
         cluster.network().set_latency(LEASE / 100..=LEASE / 100);
-        let writes = files.into_iter().map(async |file| {
+        let writes = files.into_iter().map(|file| async move {
             file.unwrap().write_at(0, &generate_contents(1, 300_000)).await.unwrap();
         });
         tokio::time::timeout(LEASE * 10, join_all(writes)).await.expect("the writes finish");
