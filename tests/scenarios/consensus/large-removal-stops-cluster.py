@@ -18,7 +18,7 @@ TIMEOUT_SECONDS = 45
 
 def run_test(binary, directory, is_control):
     # With inline_data_limit=0, a byte in each chunk of 128 KiB gives the blocks of a dense file without its disk space.
-    settings = ["inline_data_limit=0", f"lease={LEASE_SECONDS}s"]
+    settings = ["inline_data_limit=0", "intent_record_limit=0", f"lease={LEASE_SECONDS}s"]
     cluster = NetworkCluster(binary, directory, mount_count=2, settings=settings)
     large_path, other_directory = cluster.get_mount_point(0) / "large", cluster.get_mount_point(1) / "other"
     other_directory.mkdir()

@@ -17,7 +17,7 @@ STALL_SECONDS, INTERVAL_SECONDS, TIMEOUT_SECONDS, MAX_EXPECTED_SECONDS = 0.6, 5,
 
 
 def run_test(binary, directory, is_control):
-    cluster = NetworkCluster(binary, directory, store_capacity="256MiB")
+    cluster = NetworkCluster(binary, directory, store_capacity="256MiB", settings=["intent_record_limit=0"])
     mounts = cluster.mount_points
     for index in (0, 2):
         (mounts[index] / str(index)).mkdir()

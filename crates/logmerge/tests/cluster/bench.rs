@@ -63,7 +63,8 @@ fn handoffs_through_a_silent_host_are_repeated() {
 /// Host 3 exits and host 4 becomes silent, each together with its mount, which loses its uncommitted changes.
 #[test]
 fn benchmark_on_several_hosts_survives_dead_clients() {
-    let cluster = Cluster::start("--mounts 5 --set lease=4s");
+    // The number of commits times the fault, and intent records would lower it.
+    let cluster = Cluster::start("--mounts 5 --set lease=4s --set intent_record_limit=0B");
     for workload in
         ["churn --rate 1000 --time-scale 0.02", "shared-directory --rate 300", "pipeline --rate 20"]
     {
