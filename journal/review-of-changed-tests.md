@@ -127,3 +127,65 @@ It found no loss, hang or panic in the product code. These findings are by readi
 | `Dispatcher::open_spare_attempts` | The count omits slow tasks. Once the spare attempts are used up, each duplicate waits for its own Raft commit |
 | `Leader::list_outdated_files` | It omits every server whose own address differs from the published one, not only a replaced server's old machine |
 | `Nodes::kill_watchdog` | It does not wait for `SIGSTOP` to take effect, so the mount may restart its watchdog, which then reports the exit. `crash_mount` has the same race |
+
+## Fourth review: the intent log, quotas and load reports
+
+A model that wrote none of these changes read the diff of every existing test, checker and fixture since 98a340fc, two changes from before it, and the new tests that use real processes. It built and ran nothing, so each finding is by reading.
+Another model applied the remedies, and the reviewer read those too.
+
+### The intent log blinded tests that nobody had changed
+
+As with the replay, this was in no diff. A repeated small `fsync` no longer reaches the leader. Three scenarios had shown that by failing. These still passed, and now set `intent_record_limit=0`, which restores their workloads:
+
+| Scenario | What its `fsync` stood for |
+|---|---|
+| `consensus/leader-without-commits-keeps-leading` | The leader commits entries |
+| `consensus/large-removal-stops-cluster` | An entry that queues behind a large one |
+| `faults/short-raft-stalls-postpone-fence` | A commit in flight during each stall |
+
+The reviewer listed the scenarios that sync in a loop, and read about twenty whose descriptions involve the servers or the stores. Others may be blind.
+
+### Weaker
+
+| Test | Difference | Remedy |
+|---|---|---|
+| The history checker | In about four of five general seeds, any `EIO` of a commit that began before the end of a replay was accepted, also after a clean one | Applied: the process must have dropped an operation. That is per process, and not per fence. `faults run` never had the allowance |
+| The stored clusters | All four formats used `--evict-fenced`, so the changelog's plain `upgrade finalize` had no test | Applied: formats 1 to 3 use the plain command, and format 4 requires its refusal first |
+| `attributes_under_constant_stat_follow_local_and_remote_changes` | It reads the directory's time only while no other thread is in a call. Replies still overlap each change, and the check of the size is unchanged | None. The omitted case is a known issue, whose test is ignored. No test that runs would show that race becoming more frequent |
+| The simulator's clients | One that learns of an unsupported version exits, and nothing asserts that it was evicted | None. Three tests of the test kit and one on real processes cover the finalization with a fenced client |
+| The simulator's disk faults | The next one waits until no intent log is pending | None: `status --wait`, which the manual requires between such faults, waits for that too |
+| The feed scenarios' `raft_log_size`, 2 KiB instead of 64 | The most that a voter retains is again 16 KiB, as before retention grew eightfold under a bulk load. The least is now 512 B, so the four other scenarios may reload where they caught up | None. Faults and assertions are unchanged. Only the scenario of the gap needs the setting |
+| `clients/umount-busy-after-start` on its own cores | **It failed under load and was moved away from that load.** Its assertion is unchanged. The [suspected race](bugs/clients-umount-busy-after-start.md) was neither confirmed nor fixed | It is now a known issue |
+| The scheduler fills 80% of the cores, not 90% | Every test runs under less load from the others. No limit or assertion changed | None. A race that needs an overloaded host is less likely to show |
+
+### As strict
+
+| Test | Why |
+|---|---|
+| The three scenarios that first set `intent_record_limit=0` | They need Raft entries or log trees, and get the same ones as before |
+| The padding test | Only the mount that writes the first byte has changed |
+| `stat_forces_the_commit_of_a_directory_and_a_walk_does_not` | The old test runs whole without the intent log, and again with it but for one count |
+| The checker's `is_seal` | It requires an equal transaction number and a rising sequence |
+| The history workload syncs instead of committing | P1 is about `fsync`. One seed in five has no intent log |
+| The model of the seal | The client now runs during a seal, which adds orders. The new rule has a counterexample |
+| The merge fixture's first key | It is compared with the stored leaf, as in `fsck`, since a delta may now remove that item |
+| The test of the alerts | It moved, and also checks the dashboard. It skips one more metric, which exists only with a limit |
+| The types and the stored cluster of version 4 | Allowed, since version 4 is unreleased. No released fixture changed |
+| The costs of `churn`, the oracle of fences, the lost nodes of `fsck` | Stricter |
+
+New workloads and a new fault change what each simulator seed draws. The number of seeds is unchanged.
+
+### Races in tests
+
+None of these was seen to fail.
+
+| Test | Race | Remedy |
+|---|---|---|
+| `project_limit_is_reached_by_several_mounts_and_shown_by_df` | Another mount's RELEASE may follow the removal, which then frees no quota | The removing mount makes the last opens |
+| `fenced_old_mount_blocks_the_finalization_…` | The restart may have fenced the mount before the command that must fail | A synced change comes first |
+| `top_names_the_mount_and_the_uid_that_cause_load` | It required an exact count of read bytes | It allows a repeated page |
+| `operator/status-and-resume-of-a-mount` | `status PATH` now fails in a brief outage too | It waits |
+| `names/remounted-exchange-has-temporary-name` | A race was listed as a deterministic expected failure | Marked `nondeterministic` |
+| `benchmark_on_several_hosts_survives_dead_clients` | It times its fault by the number of commits, which the intent log lowers, so the benchmark could end first | It sets `intent_record_limit=0`, so it does not test dead clients that have records |
+
+One new check could not fail: a relative path for `quota set` was "not found" because the configuration file was. It now has its configuration.
