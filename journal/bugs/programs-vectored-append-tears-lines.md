@@ -10,3 +10,12 @@ Reading the call from `/proc` was rejected: it would cost each write, and miss u
 Test: the script. Cost: the hand-off of a file that is open for writing needs a thread.
 
 **Not covered:** a call that takes over an eighth of a lease, and a mount that no path reaches. A `readv` of over 256 buffers holds no kernel lock, and is atomic only for each 256.
+
+## A wait cycle that tore records again
+
+The script failed in 1 of 10 copies under load, and the release had timed out. Short rounds on new files showed it more often: 5 of 593 rounds stalled for 1.25 s, and 2 of them tore a record.
+The first guesses were a starved caller and a wait for credit. Timing each step of the WRITE showed neither.
+
+Another node's `open` revokes the lock down to shared. Until the invalidation starts, `get_lock_mode` already returns that mode. A WRITE in that moment took it for a finished downgrade, and
+asked for the exclusive lock to start a time slice. That waits for the release, which was waiting for the rest of the `writev`. Such a WRITE now skips that step, since it still has the lock.
+Afterward 0 of 1,152 rounds stalled. Test: `programs/remote-open-tears-vectored-append`, which failed 4 of 4 times before, on a loaded host.

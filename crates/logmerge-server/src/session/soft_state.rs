@@ -532,15 +532,18 @@ impl SoftState {
         self.clients.values().for_each(|client| client.send_message(message.clone()));
     }
 
-    /// Asks the connected clients in turn, except those that are late with their renewals.
+    /// Asks the connected clients in turn, except those that are late with their renewals. One that cannot reach a store is
+    /// asked only if no other is left.
     fn request_orphan_sweep(&mut self, now: Duration) {
         let next_id = self.sweeps.get_next_sweeper_id(self.admission.find_client_without_space());
-        let mut clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
+        let clients = self.clients.range(next_id..).chain(self.clients.range(..next_id));
         let is_responsive = |client: &ClientState| {
             let lease = client.lease.lock();
             client.is_connected() && lease.get_age(now) <= lease.duration / 4
         };
-        if let Some((client_id, client)) = clients.find(|(_, client)| is_responsive(client)) {
+        let mut candidates = clients.filter(|(_, client)| is_responsive(client));
+        let sweeper = candidates.clone().find(|(id, _)| !self.store_partitions.has_report(**id));
+        if let Some((client_id, client)) = sweeper.or_else(|| candidates.next()) {
             client.send_message(ServerMessage::SweepOrphans(self.sweeps.permit()));
             self.sweeps.record_sweep(*client_id, now);
         }

@@ -1,4 +1,4 @@
-//! The stores that clients cannot reach although the leader can, for the status. Does no I/O.
+//! The stores that clients cannot reach although the leader can, for the status and the choice of a sweeper. Does no I/O.
 //!
 //! A client may notice a store's failure before the leader does, and its return later. So a report counts only for a store
 //! that was available when it arrived, and that the leader has connected to since.
@@ -30,6 +30,10 @@ impl StorePartitions {
         let times = self.report_times.entry(client_id).or_default();
         let store_ids = unreachable_ids.iter().filter(|store_id| self.available_ids.contains(store_id));
         *times = store_ids.map(|store_id| (*store_id, times.get(store_id).copied().unwrap_or(now))).collect();
+    }
+
+    pub fn has_report(&self, client_id: ClientId) -> bool {
+        self.report_times.get(&client_id).is_some_and(|times| !times.is_empty())
     }
 
     pub fn remove_client(&mut self, client_id: ClientId) {

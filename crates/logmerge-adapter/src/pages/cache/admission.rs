@@ -90,8 +90,10 @@ impl CachedFile {
     /// lets [`Self::release_lock`] delay the next downgrade.
     pub async fn prepare_write(&self) -> Result<()> {
         let file_system = &self.kernel().file_system;
-        let may_be_busy =
-            |state: &FileState| !state.is_protected() && state.time_slice.last_use_time().is_some();
+        // A release waits for the rest of a `writev`, so that must not wait for the release.
+        let may_be_busy = |state: &FileState| {
+            !state.is_protected() && !state.may_continue_write && state.time_slice.last_use_time().is_some()
+        };
         if may_be_busy(&self.lock_state()) && file_system.get_lock_mode(self.inode) == Some(LockMode::Shared)
         {
             let lock = file_system.lock_for_kernel(self.inode, LockMode::Exclusive, |_| ());
