@@ -189,3 +189,8 @@ None of these was seen to fail.
 | `benchmark_on_several_hosts_survives_dead_clients` | It times its fault by the number of commits, which the intent log lowers, so the benchmark could end first | It sets `intent_record_limit=0`, so it does not test dead clients that have records |
 
 One new check could not fail: a relative path for `quota set` was "not found" because the configuration file was. It now has its configuration.
+
+## One oracle variant was removed, without a review
+
+`names/submount-readers-delay-exchange@ext4` failed once in a whole run. The scenario allows three times the median of five idle exchanges, and on ext4 both medians print as 0.00 s. So that variant compared scheduling noise,
+and ran no logmerge code. It passed 16 of 16 repeats. It is now listed as specific to logmerge; the scenario on logmerge is unchanged.
