@@ -78,7 +78,7 @@ async fn compare_with_model(seed: u64) {
     let reader =
         NodeReader::with_cache(Arc::new(store.clone()), *[0, 8 << 10, 1 << 20].choose(random).unwrap());
     let key_count = 4 << random.random_range(0..10);
-    let (mut model, mut root, mut snapshots) = (BTreeMap::<Key, Item>::new(), None, Vec::new());
+    let (mut model, mut root, mut versions) = (BTreeMap::<Key, Item>::new(), None, Vec::new());
     for _ in 0..12 {
         let batch = generate_batch(random, key_count);
         for item in &batch {
@@ -105,9 +105,9 @@ async fn compare_with_model(seed: u64) {
                 expected
             );
         }
-        snapshots.push((root, model.values().cloned().collect::<Vec<_>>()));
+        versions.push((root, model.values().cloned().collect::<Vec<_>>()));
     }
-    for (root, expected) in snapshots {
+    for (root, expected) in versions {
         assert_eq!(collect_items(Cursor::new(&uncached, root, KeyRange::for_all_keys(), 0)).await, expected);
     }
 }

@@ -18,7 +18,7 @@ pub(crate) struct ClientMetrics {
     pub lookups: Counter,
     pub lookup_log_trees: Counter,
     pub scans: Counter,
-    pub snapshot_scans: Counter,
+    pub detached_listings: Counter,
     pub commits: Counter,
     pub pipelined_commits: Counter,
     pub committed_items: Counter,
@@ -72,7 +72,7 @@ impl ClientMetrics {
             lookups: register("client_lookups", "Item lookups that missed the item cache"),
             lookup_log_trees: register("client_lookup_log_trees", "Log trees read by item lookups"),
             scans: register("client_scans", "Range scans that missed the item cache"),
-            snapshot_scans: register(
+            detached_listings: register(
                 "client_snapshot_scans",
                 "Listings read from many log trees without pinning their lock",
             ),

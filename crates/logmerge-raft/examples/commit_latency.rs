@@ -16,7 +16,7 @@ use tokio::task::JoinSet;
 const COMMAND: Bytes = Bytes::from_static(&[7; 1000]);
 const MEASUREMENT_TIME: Duration = Duration::from_secs(5);
 
-/// Keeps the commands that are larger than `COMMAND`, to give snapshots a size.
+/// Keeps the commands that are larger than `COMMAND`, to give checkpoints a size.
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct LargeCommands(imbl::Vector<Bytes>);
 

@@ -19,13 +19,13 @@ use crate::restart_rule::LogPosition;
 use crate::state_lock::StateLock;
 use crate::storage::decode_value;
 use crate::types::{
-    CommandBatch, Entry, EntryData, LogId, SnapshotMeta, Types, check_successor, to_position,
+    CheckpointMeta, CommandBatch, Entry, EntryData, LogId, Types, check_successor, to_position,
 };
 
-/// The contents of a snapshot.
+/// The contents of a checkpoint.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct AppliedState<S> {
-    pub meta: SnapshotMeta,
+    pub meta: CheckpointMeta,
     /// The index of the last blank entry. Each one ends the term of the current `Leadership`.
     pub term: u64,
     pub command_count: u64,
@@ -120,7 +120,7 @@ impl<S: StateMachine> ReplicaState<S> {
     pub fn apply_entry(&self, entry: Entry, end_term: impl FnOnce()) -> io::Result<Option<BatchOutputs<S>>> {
         check_successor(self.read().meta.last_log_id, entry.log_id)?;
         *self.committed_position.lock() = to_position(Some(entry.log_id));
-        // A snapshot may have been taken before these.
+        // A checkpoint may have been taken before these.
         self.apply_deferred_changes();
         if let EntryPayload::Normal(EntryData::Commands(batch)) = &entry.payload {
             return self.apply_batch(entry.log_id, batch);
@@ -210,8 +210,8 @@ impl<S: StateMachine> ReplicaState<S> {
 
     /// Calls `end_term` under the lock, and returns the previous state.
     pub fn replace_state(&self, applied: AppliedState<S>, end_term: impl FnOnce()) -> AppliedState<S> {
-        // The snapshot's file or its sender has passed the same check.
-        _ = self.cluster_version.observe_version(applied.state.get_version(), "the snapshot");
+        // The checkpoint's file or its sender has passed the same check.
+        _ = self.cluster_version.observe_version(applied.state.get_version(), "the checkpoint");
         let replaced = self.applied.write(|current| {
             end_term();
             *self.committed_position.lock() = to_position(applied.meta.last_log_id);
@@ -237,7 +237,7 @@ impl<S> Clone for StateReader<S> {
 }
 
 impl<S: StateMachine> StateReader<S> {
-    /// Calls `observer` under the write lock: now, after each entry that may have changed the state, and after a snapshot has
+    /// Calls `observer` under the write lock: now, after each entry that may have changed the state, and after a checkpoint has
     /// replaced it. It must change nothing that is serialized. Panics if there is an observer.
     pub fn set_observer(&self, observer: impl Fn(&mut S, AppliedEntry) + Send + Sync + 'static) {
         self.0.applied.write(|applied| {
@@ -259,7 +259,7 @@ impl<S: StateMachine> StateReader<S> {
 }
 
 impl<S: Default> StateReader<S> {
-    /// The `log_index` of the last applied command. It falls when a voter takes a new Raft id and reloads its snapshot.
+    /// The `log_index` of the last applied command. It falls when a voter takes a new Raft id and reloads its checkpoint.
     pub fn applied_index(&self) -> u64 {
         self.0.applied_index.load(Ordering::Acquire)
     }

@@ -1,4 +1,4 @@
-//! Adapts a [`StateMachine`] to openraft: applies committed entries, and builds and installs snapshots.
+//! Adapts a [`StateMachine`] to openraft: applies committed entries, and builds and installs checkpoints.
 
 use std::io;
 use std::sync::Arc;
@@ -11,9 +11,9 @@ use openraft::storage::{EntryResponder, RaftStateMachine};
 use crate::StateMachine;
 use crate::applied_state::AppliedState;
 use crate::replica::Shared;
-use crate::storage::{Snapshot, SnapshotFile, SnapshotStore};
+use crate::storage::{Checkpoint, CheckpointFile, CheckpointStore};
 use crate::task_scope::spawn_in_scope;
-use crate::types::{LogId, SnapshotMeta, Types, count_command_bytes};
+use crate::types::{CheckpointMeta, LogId, Types, count_command_bytes};
 
 const MAX_CHUNK_ENTRIES: usize = 64;
 /// Raft's thread applies this many bytes of commands itself, which takes less time than waking another thread.
@@ -22,7 +22,7 @@ const MAX_INLINE_BYTES: usize = 1024;
 #[derive(Clone)]
 pub(crate) struct Applier<S: StateMachine> {
     pub shared: Arc<Shared<S>>,
-    pub snapshots: Arc<SnapshotStore>,
+    pub checkpoints: Arc<CheckpointStore>,
 }
 
 impl<S: StateMachine> Applier<S> {
@@ -45,12 +45,12 @@ impl<S: StateMachine> Applier<S> {
 
     pub fn replace_state(&self, applied: AppliedState<S>) {
         let replaced = self.shared.applied.replace_state(applied, || self.shared.end_leadership());
-        self.snapshots.directory.drop_in_background(replaced);
+        self.checkpoints.directory.drop_in_background(replaced);
     }
 }
 
 impl<S: StateMachine> RaftStateMachine<Types> for Applier<S> {
-    type SnapshotData = Arc<SnapshotFile>;
+    type SnapshotData = Arc<CheckpointFile>;
     type SnapshotBuilder = Self;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
@@ -85,33 +85,33 @@ impl<S: StateMachine> RaftStateMachine<Types> for Applier<S> {
         self.clone()
     }
 
-    async fn install_snapshot(&mut self, meta: &SnapshotMeta, file: Arc<SnapshotFile>) -> io::Result<()> {
-        let (snapshots, meta, length_bytes) = (self.snapshots.clone(), meta.clone(), file.length_bytes());
-        let load_snapshot = move |_| {
+    async fn install_snapshot(&mut self, meta: &CheckpointMeta, file: Arc<CheckpointFile>) -> io::Result<()> {
+        let (checkpoints, meta, length_bytes) = (self.checkpoints.clone(), meta.clone(), file.length_bytes());
+        let load_checkpoint = move |_| {
             let applied = file.decode()?;
-            snapshots.publish(meta, file).map(|_| applied)
+            checkpoints.publish(meta, file).map(|_| applied)
         };
-        self.replace_state(self.snapshots.directory.run_blocking(load_snapshot).await?);
-        self.shared.metrics.installed_snapshots.inc();
-        tracing::info!(length_bytes, "installed the leader's snapshot");
+        self.replace_state(self.checkpoints.directory.run_blocking(load_checkpoint).await?);
+        self.shared.metrics.installed_checkpoints.inc();
+        tracing::info!(length_bytes, "installed the leader's checkpoint");
         Ok(())
     }
 
-    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
-        Ok(self.snapshots.get_current())
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Checkpoint>> {
+        Ok(self.checkpoints.get_current())
     }
 }
 
 impl<S: StateMachine> RaftSnapshotBuilder<Types> for Applier<S> {
-    type SnapshotData = Arc<SnapshotFile>;
+    type SnapshotData = Arc<CheckpointFile>;
 
-    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
-        let (snapshots, applied) = (self.snapshots.clone(), self.shared.applied.read().clone());
-        let write_snapshot =
-            move |_| snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?);
-        let snapshot = self.snapshots.directory.run_blocking(write_snapshot).await?;
-        self.shared.metrics.written_snapshots.inc();
-        tracing::debug!(length_bytes = snapshot.snapshot.length_bytes(), "wrote a snapshot");
-        Ok(snapshot)
+    async fn build_snapshot(&mut self) -> io::Result<Checkpoint> {
+        let (checkpoints, applied) = (self.checkpoints.clone(), self.shared.applied.read().clone());
+        let write_checkpoint =
+            move |_| checkpoints.publish(applied.meta.clone(), checkpoints.write_checkpoint(&applied)?);
+        let checkpoint = self.checkpoints.directory.run_blocking(write_checkpoint).await?;
+        self.shared.metrics.written_checkpoints.inc();
+        tracing::debug!(length_bytes = checkpoint.snapshot.length_bytes(), "wrote a checkpoint");
+        Ok(checkpoint)
     }
 }

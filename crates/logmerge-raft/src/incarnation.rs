@@ -19,7 +19,7 @@ use crate::network::{Connection, RaftClientFactory};
 use crate::recovery::LogSummary;
 use crate::replica::Shared;
 use crate::restart_rule::{Activation, Phase};
-use crate::storage::{LogStore, SnapshotStore, Storage, discard_files};
+use crate::storage::{CheckpointStore, LogStore, Storage, discard_files};
 use crate::task_scope::TaskScope;
 use crate::types::{LogId, Raft, RaftId, Report, to_position};
 use crate::{StateMachine, leader, upgrade};
@@ -35,7 +35,7 @@ type ActivationRequest = (Activation, u64, oneshot::Sender<()>);
 pub(crate) struct RaftNode<S: StateMachine> {
     pub raft: Raft<S>,
     pub log: LogStore,
-    pub snapshots: Arc<SnapshotStore>,
+    pub checkpoints: Arc<CheckpointStore>,
     generation: u32,
 }
 
@@ -96,7 +96,7 @@ impl<S: StateMachine> Incarnation<S> {
             new_peer: Notify::new(),
             known_senders: Mutex::default(),
         });
-        let directory = storage.snapshots.directory.clone();
+        let directory = storage.checkpoints.directory.clone();
         shared.set_incarnation(incarnation.clone());
         let reason = tokio::select! {
             biased;
@@ -147,7 +147,7 @@ impl<S: StateMachine> Incarnation<S> {
                 }
                 approved.append_entries(&self.shared, &storage.log).await?;
                 if storage.needs_upgrade {
-                    upgrade::replace_log_by_snapshot(self.shared.peers.transport.environment(), &mut storage).await?;
+                    upgrade::replace_log_by_checkpoint(self.shared.peers.transport.environment(), &mut storage).await?;
                 }
                 let node = self.start_raft(storage).await?;
                 node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
@@ -281,8 +281,8 @@ impl<S: StateMachine> Incarnation<S> {
     }
 
     async fn start_raft(&self, storage: Storage<S>) -> io::Result<Arc<RaftNode<S>>> {
-        let Storage { generation, log, snapshots, applied, .. } = storage;
-        let applier = Applier { shared: self.shared.clone(), snapshots: snapshots.clone() };
+        let Storage { generation, log, checkpoints, applied, .. } = storage;
+        let applier = Applier { shared: self.shared.clone(), checkpoints: checkpoints.clone() };
         applier.replace_state(applied);
         let config = Arc::new(self.shared.peers.timeouts.create_raft_config());
         let network = RaftClientFactory(self.shared.peers.clone());
@@ -290,7 +290,7 @@ impl<S: StateMachine> Incarnation<S> {
         let raft = self.tasks.enter(create_raft).await.map_err(io::Error::other)?;
         // Reports come from the metrics, which Raft publishes before it answers its first request.
         raft.with_raft_state(|_| ()).await.map_err(io::Error::other)?;
-        let node = Arc::new(RaftNode { raft, log, snapshots, generation });
+        let node = Arc::new(RaftNode { raft, log, checkpoints, generation });
         *self.lifecycle.lock() = Lifecycle::Active(node.clone());
         Ok(node)
     }
@@ -319,27 +319,27 @@ impl<S: StateMachine> Incarnation<S> {
         }
     }
 
-    /// Takes a snapshot when the log after the last one reaches its limit, and purges the log before a snapshot
-    /// when a quarter of the limit follows it, so that a follower that lags by less needs no snapshot.
+    /// Takes a checkpoint when the log after the last one reaches its limit, and purges the log before a checkpoint
+    /// when a quarter of the limit follows it, so that a follower that lags by less needs no checkpoint.
     async fn compact_log(&self, node: &RaftNode<S>) -> std::convert::Infallible {
         let log_size_bytes = self.shared.peers.transport.environment().settings.raft_log_size.as_u64();
         loop {
             sleep(self.shared.peers.timeouts.poll_interval).await;
             node.log.write_marker_if_idle();
-            let snapshot = node.snapshots.get_current();
-            let snapshot_end = snapshot.as_ref().and_then(|current| current.meta.last_log_id);
-            let snapshot_bytes = snapshot.as_ref().map_or(0, |current| current.snapshot.length_bytes());
-            let is_unreadable = snapshot.is_some_and(|current| current.snapshot.is_unreadable());
-            // A snapshot delays the syncs of the log. With different limits, a majority seldom writes one at the same time.
+            let checkpoint = node.checkpoints.get_current();
+            let checkpoint_end = checkpoint.as_ref().and_then(|current| current.meta.last_log_id);
+            let checkpoint_bytes = checkpoint.as_ref().map_or(0, |current| current.snapshot.length_bytes());
+            let is_unreadable = checkpoint.is_some_and(|current| current.snapshot.is_unreadable());
+            // A checkpoint delays the syncs of the log. With different limits, a majority seldom writes one at the same time.
             let limit_bytes =
-                log_size_bytes.max(snapshot_bytes / 2) * 32 / (32 + u64::from(self.id.server_index));
-            let new_bytes = node.log.count_bytes_from(snapshot_end.next_index());
+                log_size_bytes.max(checkpoint_bytes / 2) * 32 / (32 + u64::from(self.id.server_index));
+            let new_bytes = node.log.count_bytes_from(checkpoint_end.next_index());
             let log_bytes = node.log.count_bytes_from(0);
             self.shared.metrics.log_bytes.set(log_bytes as i64);
-            self.shared.metrics.snapshot_bytes.set(snapshot_bytes as i64);
+            self.shared.metrics.checkpoint_bytes.set(checkpoint_bytes as i64);
             // The triggers fail only after a fatal error, which `wait_for_fatal_error` reports.
             if let Some(log_id) =
-                snapshot_end.filter(|_| log_bytes > new_bytes && new_bytes >= limit_bytes / 4)
+                checkpoint_end.filter(|_| log_bytes > new_bytes && new_bytes >= limit_bytes / 4)
             {
                 let _ = node.raft.trigger().purge_log(log_id.index).await;
             }
@@ -357,7 +357,7 @@ async fn enter_generation<S: StateMachine>(
     activation: Activation,
     has_diverged: bool,
 ) -> io::Result<Storage<S>> {
-    let directory = storage.snapshots.directory.clone();
+    let directory = storage.checkpoints.directory.clone();
     directory.run_blocking(move |_| storage.enter_generation(activation, has_diverged)).await
 }
 

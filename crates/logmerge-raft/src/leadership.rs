@@ -145,7 +145,7 @@ impl<S: StateMachine> Leadership<S> {
         self.0.state.0.read_async(|applied| applied.generations.served.clone()).await
     }
 
-    /// In seconds since 1970. A snapshot of an earlier format does not have it.
+    /// In seconds since 1970. A checkpoint of an earlier format does not have it.
     pub fn get_last_rollback_time(&self) -> Option<u64> {
         Some(Duration::from_nanos(self.0.state.0.read().generations.last_rollback_time_nanos?).as_secs())
     }

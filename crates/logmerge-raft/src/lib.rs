@@ -39,9 +39,9 @@ pub use upgrade::ReplayRules;
 /// See [`StateMachine::plan_deferred_change`].
 pub type DeferredChange<S> = Box<dyn FnOnce(&mut S)>;
 
-/// The replicated state. `clone` must be cheap, since a snapshot clones the state under its lock.
+/// The replicated state. `clone` must be cheap, since a checkpoint clones the state under its lock.
 pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + Sync + 'static {
-    /// The state as a snapshot of format version 1 stores it.
+    /// The state as a checkpoint of format version 1 stores it.
     type Version1: DeserializeOwned + Into<Self>;
     /// Likewise for format versions 2 and 3.
     type Version2: DeserializeOwned + Into<Self>;
@@ -64,7 +64,7 @@ pub trait StateMachine: Clone + Default + Serialize + DeserializeOwned + Send + 
     /// may have seen their outputs. `id_floor` exceeds that of every earlier rollback, lost ones included, by at least 2^40.
     fn apply_rollback(&mut self, _id_floor: u64) {}
 
-    /// The version at which commands and snapshots are encoded.
+    /// The version at which commands and checkpoints are encoded.
     fn get_version(&self) -> Version {
         Version::FIRST_GATED
     }

@@ -1,7 +1,7 @@
 //! The messages between servers, and the sending side of their connections.
 //!
 //! A connection answers requests in order. openraft makes one client each for replication, heartbeats and
-//! snapshots, and each has its own connection, so a heartbeat never waits behind entries.
+//! checkpoints, and each has its own connection, so a heartbeat never waits behind entries.
 
 use std::io;
 use std::sync::Arc;
@@ -29,13 +29,13 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::incarnation::StopReason;
 use crate::restart_rule::Activation;
-use crate::storage::{ChunkPosition, Snapshot, SnapshotFile};
+use crate::storage::{Checkpoint, CheckpointFile, ChunkPosition};
 use crate::timeouts::Timeouts;
-use crate::types::{RaftId, Report, SnapshotMeta, Types, Vote};
+use crate::types::{CheckpointMeta, RaftId, Report, Types, Vote};
 
 /// The most unanswered requests on one connection.
 pub(crate) const PIPELINE_DEPTH: usize = 32;
-/// The slowest rate at which a follower is expected to load a snapshot.
+/// The slowest rate at which a follower is expected to load a checkpoint.
 const MIN_INSTALL_BYTES_PER_SECOND: u64 = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
@@ -68,11 +68,11 @@ pub(crate) enum RaftRequest {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     TransferLeader(TransferLeaderRequest<Types>),
-    SnapshotChunk(Bytes),
+    CheckpointChunk(Bytes),
     /// Installs the chunks that this connection has carried.
-    InstallSnapshot {
+    InstallCheckpoint {
         vote: Vote,
-        meta: SnapshotMeta,
+        meta: CheckpointMeta,
     },
 }
 
@@ -84,7 +84,7 @@ pub(crate) enum Response {
     Append(StreamAppendResult<Types>),
     Vote(VoteResponse<Types>),
     TransferLeader(TransferLeaderResponse<Types>),
-    InstallSnapshot(SnapshotResponse<Types>),
+    InstallCheckpoint(SnapshotResponse<Types>),
     /// Answers no request. More of a large one has arrived, so its timeout starts again.
     Progress,
 }
@@ -234,25 +234,29 @@ impl RaftClient {
         }
     }
 
-    async fn send_snapshot(&mut self, vote: Vote, snapshot: Snapshot) -> io::Result<SnapshotResponse<Types>> {
+    async fn send_checkpoint(
+        &mut self,
+        vote: Vote,
+        checkpoint: Checkpoint,
+    ) -> io::Result<SnapshotResponse<Types>> {
         // The receiver appends to the chunks that the connection has already carried, so this needs a new one.
         let mut connection = Connection::new(&self.peers, self.target.server_index);
         let create_request = |request| Request::Raft { target: self.target, request };
         let mut position = ChunkPosition::FIRST;
         loop {
-            let file = snapshot.snapshot.clone();
+            let file = checkpoint.snapshot.clone();
             let read_chunk = move || file.read_chunk(&mut position).map(|chunk| (chunk, position));
             let (chunk, next_position) = run_blocking(&*self.peers.disk, read_chunk).await?;
             if chunk.is_empty() {
                 break;
             }
-            connection.execute(&create_request(RaftRequest::SnapshotChunk(chunk.into()))).await?;
+            connection.execute(&create_request(RaftRequest::CheckpointChunk(chunk.into()))).await?;
             position = next_position;
         }
-        let request = create_request(RaftRequest::InstallSnapshot { vote, meta: snapshot.meta });
+        let request = create_request(RaftRequest::InstallCheckpoint { vote, meta: checkpoint.meta });
         let load_time = Duration::from_secs(position.offset / MIN_INSTALL_BYTES_PER_SECOND);
         match connection.call(&request, self.peers.timeouts.election * 2 + load_time).await? {
-            Response::InstallSnapshot(response) => Ok(response),
+            Response::InstallCheckpoint(response) => Ok(response),
             response => Err(response.into_error()),
         }
     }
@@ -297,19 +301,19 @@ impl NetTransferLeader<Types> for RaftClient {
 }
 
 impl NetSnapshot<Types> for RaftClient {
-    type SnapshotData = Arc<SnapshotFile>;
+    type SnapshotData = Arc<CheckpointFile>;
 
     async fn full_snapshot(
         &mut self,
         vote: Vote,
-        snapshot: Snapshot,
+        checkpoint: Checkpoint,
         cancellation: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
             biased;
             closed = cancellation => Err(closed.into()),
-            result = self.send_snapshot(vote, snapshot) => result.map_err(convert_error),
+            result = self.send_checkpoint(vote, checkpoint) => result.map_err(convert_error),
         }
     }
 }

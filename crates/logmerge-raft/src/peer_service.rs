@@ -13,7 +13,7 @@ use crate::StateMachine;
 use crate::incarnation::RaftNode;
 use crate::network::{PIPELINE_DEPTH, RaftRequest, Request, Response};
 use crate::replica::Shared;
-use crate::storage::{Snapshot, SnapshotWriter};
+use crate::storage::{Checkpoint, CheckpointWriter};
 
 type RequestResult<T> = Result<T, Box<dyn Error + Send + Sync>>;
 
@@ -22,7 +22,7 @@ pub(crate) async fn serve_connection<S: StateMachine>(shared: &Shared<S>, incomi
     // Under a quarter of the sender's timeout for an append.
     let progress_interval = incoming.peer_lease / 25;
     let (sender, mut receiver) = incoming.into_channel::<Response, Request>();
-    let handler = RequestHandler { shared, snapshot_writer: Mutex::new(None) };
+    let handler = RequestHandler { shared, checkpoint_writer: Mutex::new(None) };
     let mut responses = FuturesOrdered::new();
     // Of the first bytes of an incomplete request, or of the last `Progress`.
     let mut progress_time = None;
@@ -53,8 +53,8 @@ pub(crate) async fn serve_connection<S: StateMachine>(shared: &Shared<S>, incomi
 
 struct RequestHandler<'a, S: StateMachine> {
     shared: &'a Shared<S>,
-    /// The snapshot that this connection is receiving.
-    snapshot_writer: Mutex<Option<SnapshotWriter>>,
+    /// The checkpoint that this connection is receiving.
+    checkpoint_writer: Mutex<Option<CheckpointWriter>>,
 }
 
 impl<S: StateMachine> RequestHandler<'_, S> {
@@ -109,31 +109,31 @@ impl<S: StateMachine> RequestHandler<'_, S> {
             RaftRequest::TransferLeader(request) => {
                 Response::TransferLeader(raft.handle_transfer_leader(request).await?)
             }
-            RaftRequest::SnapshotChunk(chunk) => {
+            RaftRequest::CheckpointChunk(chunk) => {
                 let write_chunk =
-                    move |mut writer: SnapshotWriter| writer.write_chunk(&chunk).map(|()| writer);
-                let writer = self.use_snapshot_writer(&node, write_chunk).await?;
-                *self.snapshot_writer.lock() = Some(writer);
+                    move |mut writer: CheckpointWriter| writer.write_chunk(&chunk).map(|()| writer);
+                let writer = self.use_checkpoint_writer(&node, write_chunk).await?;
+                *self.checkpoint_writer.lock() = Some(writer);
                 Response::Done
             }
-            RaftRequest::InstallSnapshot { vote, meta } => {
-                let snapshot = self.use_snapshot_writer(&node, SnapshotWriter::finish).await?;
-                Response::InstallSnapshot(
-                    raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await?,
+            RaftRequest::InstallCheckpoint { vote, meta } => {
+                let checkpoint = self.use_checkpoint_writer(&node, CheckpointWriter::finish).await?;
+                Response::InstallCheckpoint(
+                    raft.install_full_snapshot(vote, Checkpoint { meta, snapshot: checkpoint }).await?,
                 )
             }
         })
     }
 
-    /// Runs the blocking `job` on this connection's snapshot writer, or on a new one.
-    async fn use_snapshot_writer<T: Send + 'static>(
+    /// Runs the blocking `job` on this connection's checkpoint writer, or on a new one.
+    async fn use_checkpoint_writer<T: Send + 'static>(
         &self,
         node: &RaftNode<S>,
-        job: impl FnOnce(SnapshotWriter) -> std::io::Result<T> + Send + 'static,
+        job: impl FnOnce(CheckpointWriter) -> std::io::Result<T> + Send + 'static,
     ) -> std::io::Result<T> {
-        let (writer, snapshots) = (self.snapshot_writer.lock().take(), node.snapshots.clone());
-        let run_job = move |_| job(writer.map_or_else(|| snapshots.create_writer(), Ok)?);
-        let result = node.snapshots.directory.run_blocking(run_job).await;
-        result.inspect_err(|error| tracing::warn!(%error, "write received snapshot failed"))
+        let (writer, checkpoints) = (self.checkpoint_writer.lock().take(), node.checkpoints.clone());
+        let run_job = move |_| job(writer.map_or_else(|| checkpoints.create_writer(), Ok)?);
+        let result = node.checkpoints.directory.run_blocking(run_job).await;
+        result.inspect_err(|error| tracing::warn!(%error, "write received checkpoint failed"))
     }
 }

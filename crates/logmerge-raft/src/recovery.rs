@@ -406,7 +406,7 @@ impl<S: StateMachine> Replica<S> {
             progress_time: Instant::now().into(),
         });
         *shared.recovery.request.lock() = Arc::downgrade(&request);
-        // Long enough to load a large snapshot again.
+        // Long enough to load a large checkpoint again.
         let timeout = shared.peers.timeouts.election * 64;
         let mut connections = shared.create_connections();
         while request.progress_time.lock().elapsed() < timeout {

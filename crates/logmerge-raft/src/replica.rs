@@ -23,10 +23,10 @@ const RUN_OPERATION: &str = "run server replica";
 
 pub(crate) struct ReplicaMetrics {
     pub leader_terms: Counter,
-    pub written_snapshots: Counter,
-    pub installed_snapshots: Counter,
+    pub written_checkpoints: Counter,
+    pub installed_checkpoints: Counter,
     pub log_bytes: Gauge,
-    pub snapshot_bytes: Gauge,
+    pub checkpoint_bytes: Gauge,
 }
 
 impl ReplicaMetrics {
@@ -34,10 +34,11 @@ impl ReplicaMetrics {
         Self {
             leader_terms: metrics
                 .register_metric("raft_leader_terms", "Terms that this server started as leader"),
-            written_snapshots: metrics.register_metric("raft_written_snapshots", "Snapshots taken"),
-            installed_snapshots: metrics.register_metric("raft_installed_snapshots", "Snapshots received"),
+            written_checkpoints: metrics.register_metric("raft_written_snapshots", "Checkpoints taken"),
+            installed_checkpoints: metrics
+                .register_metric("raft_installed_snapshots", "Checkpoints received"),
             log_bytes: metrics.register_metric("raft_log_bytes", "Size of the Raft log in memory"),
-            snapshot_bytes: metrics.register_metric("raft_snapshot_bytes", "Size of the last snapshot"),
+            checkpoint_bytes: metrics.register_metric("raft_snapshot_bytes", "Size of the last checkpoint"),
         }
     }
 }

@@ -55,7 +55,7 @@ impl Timeouts {
             // openraft uses the maximum as the leader lease, and starts the election timer when that expires.
             election_timeout_min: leader_lease_millis * 2 / 3,
             election_timeout_max: leader_lease_millis,
-            // Each chunk of a snapshot has its own timeout.
+            // Each chunk of a checkpoint has its own timeout.
             install_snapshot_timeout: Duration::from_hours(24).as_millis() as u64,
             // The log is compacted by bytes; openraft's policies count entries.
             snapshot_policy: openraft::SnapshotPolicy::Never,

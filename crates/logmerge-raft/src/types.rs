@@ -89,7 +89,7 @@ pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LeaderId = openraft::impls::leader_id_adv::LeaderId<u64, RaftId>;
 pub(crate) type LogId = openraft::LogId<LeaderId>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type CheckpointMeta = alias::SnapshotMetaOf<Types>;
 pub(crate) type RaftMetrics = openraft::RaftMetrics<Types>;
 pub(crate) type Report = crate::restart_rule::Report<RaftId, LogId>;
 

@@ -3,10 +3,10 @@
 //! Logs up to format version 3 have no limits and no digests, and two builds can apply one differently. So:
 //!
 //! 1. Only the coordinator replays such a log. It replays all of it by the rules of the last build that served on it,
-//!    since later commands depend on that build's outcomes, even on wrong ones. Servers with different snapshots may have
+//!    since later commands depend on that build's outcomes, even on wrong ones. Servers with different checkpoints may have
 //!    diverged under that build, so of equally recent logs, the one of the last serving leader coordinates.
-//! 2. It stores the result as a snapshot that includes the first entries of its generation, and purges the log. Every
-//!    other server lacks those entries, so Raft replaces its state by that snapshot before it applies any entry.
+//! 2. It stores the result as a checkpoint that includes the first entries of its generation, and purges the log. Every
+//!    other server lacks those entries, so Raft replaces its state by that checkpoint before it applies any entry.
 //! 3. Those entries are not yet committed. But they make the coordinator's log the most recent one, so a later formation
 //!    either continues it, or leaves the coordinator out, whose disk is then discarded for having missed a generation.
 
@@ -30,8 +30,8 @@ pub enum ReplayRules {
 }
 
 /// A build of format version 3 verifies a generation or rolls back before it serves, and earlier ones log neither
-/// entry. The versions of frames, snapshots and identities only show that it has started.
-fn find_replay_rules<S>(snapshot: &AppliedState<S>, entries: &[Entry]) -> ReplayRules {
+/// entry. The versions of frames, checkpoints and identities only show that it has started.
+fn find_replay_rules<S>(checkpoint: &AppliedState<S>, entries: &[Entry]) -> ReplayRules {
     let data = entries.iter().filter_map(|entry| match &entry.payload {
         EntryPayload::Normal(data) => Some(data),
         _ => None,
@@ -39,7 +39,7 @@ fn find_replay_rules<S>(snapshot: &AppliedState<S>, entries: &[Entry]) -> Replay
     let has_served = data
         .skip_while(|data| !matches!(data, EntryData::Verification | EntryData::Rollback { .. }))
         .any(|data| matches!(data, EntryData::Commands(_)));
-    if has_served || !snapshot.generations.served.is_empty() {
+    if has_served || !checkpoint.generations.served.is_empty() {
         ReplayRules::Version3
     } else {
         ReplayRules::Version2
@@ -61,14 +61,14 @@ pub(crate) fn has_served_state<S>(storage: &Storage<S>, server_index: u32) -> bo
 /// Blocks.
 fn replay_entries<S: StateMachine>(
     environment: &Environment,
-    mut snapshot: AppliedState<S>,
+    mut checkpoint: AppliedState<S>,
     entries: Vec<Entry>,
 ) -> io::Result<AppliedState<S>> {
-    let rules = find_replay_rules(&snapshot, &entries);
+    let rules = find_replay_rules(&checkpoint, &entries);
     tracing::info!(?rules, entry_count = entries.len(), "replaying a log of an earlier format version");
-    snapshot.state.set_replay_rules(rules);
+    checkpoint.state.set_replay_rules(rules);
     let replica = ReplicaState::new(environment);
-    replica.replace_state(snapshot, || ());
+    replica.replace_state(checkpoint, || ());
     entries.into_iter().try_for_each(|entry| replica.apply_entry(entry, || ()).map(drop))?;
     let mut applied = replica.replace_state(AppliedState::default(), || ());
     if applied.generations.served.first().is_none_or(|served| served.generation > 1) {
@@ -78,17 +78,17 @@ fn replay_entries<S: StateMachine>(
 }
 
 /// `storage` is the coordinator's, and its log ends with the first entries of the new generation.
-pub(crate) async fn replace_log_by_snapshot<S: StateMachine>(
+pub(crate) async fn replace_log_by_checkpoint<S: StateMachine>(
     environment: &Environment,
     storage: &mut Storage<S>,
 ) -> io::Result<()> {
     let entries = storage.log.list_entries_from(storage.applied.meta.last_log_id.next_index());
-    let (environment, snapshots) = (environment.clone(), storage.snapshots.clone());
-    let (old_snapshot, span) = (std::mem::take(&mut storage.applied), tracing::Span::current());
-    let write_snapshot = move |_| {
-        let applied = span.in_scope(|| replay_entries(&environment, old_snapshot, entries))?;
-        snapshots.publish(applied.meta.clone(), snapshots.write_snapshot(&applied)?).map(|_| applied)
+    let (environment, checkpoints) = (environment.clone(), storage.checkpoints.clone());
+    let (old_checkpoint, span) = (std::mem::take(&mut storage.applied), tracing::Span::current());
+    let write_checkpoint = move |_| {
+        let applied = span.in_scope(|| replay_entries(&environment, old_checkpoint, entries))?;
+        checkpoints.publish(applied.meta.clone(), checkpoints.write_checkpoint(&applied)?).map(|_| applied)
     };
-    storage.applied = storage.snapshots.directory.run_blocking(write_snapshot).await?;
+    storage.applied = storage.checkpoints.directory.run_blocking(write_checkpoint).await?;
     storage.log.purge(storage.applied.meta.last_log_id.expect("the generation has an entry")).await
 }

@@ -92,7 +92,7 @@ pub struct Settings {
     /// Log index size at which admission stops new changes. It slows them from half of this size.
     pub log_index_limit: ByteSize,
 
-    /// A server takes a snapshot when its Raft log has grown by this size and by half of the last snapshot's.
+    /// A server takes a checkpoint when its Raft log has grown by this size and by half of the last checkpoint's.
     pub raft_log_size: ByteSize,
     /// Lock messages per second on one server above which the leader splits and moves shards to even out their load.
     pub rebalance_message_rate: u64,

@@ -150,7 +150,7 @@ pub(crate) async fn resume_after_rejoin(client: &FileSystem) -> u64 {
     fence_count
 }
 
-/// Every snapshot must be consistent, also in the middle of a round. Stores may be down or behind.
+/// Every view must be consistent, also in the middle of a round. Stores may be down or behind.
 async fn run_fsck_until_stopped(transport: Transport, is_stopped: Arc<AtomicBool>) {
     use ProblemKind::{MissingReplica, UnreachableStore, UnreadableNode};
     while !is_stopped.load(Ordering::Relaxed) {

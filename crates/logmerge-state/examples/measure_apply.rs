@@ -265,12 +265,13 @@ fn main() {
     workload.run_entries(first_index..first_index + MEASURED_SECONDS * SECOND_ENTRIES);
 
     let commit_count = (MEASURED_SECONDS * SECOND_ENTRIES * ENTRY_COMMITS) as u32;
-    let snapshot = workload.measure_cost("snapshot", |state| postcard::to_vec(state).expect("encode state"));
+    let checkpoint =
+        workload.measure_cost("checkpoint", |state| postcard::to_vec(state).expect("encode state"));
     println!(
-        "command_bytes={} index_bytes={} snapshot_bytes={}",
+        "command_bytes={} index_bytes={} checkpoint_bytes={}",
         workload.command_bytes / commit_count as usize,
         workload.state.get_backlog_status().index_bytes,
-        snapshot.len()
+        checkpoint.len()
     );
     for (name, (call_count, cpu_time)) in workload.costs {
         println!(

@@ -163,7 +163,7 @@ impl Workload {
         let inode_view =
             self.measure_views(|tree_id, index| KeyRange::for_attributes(get_inode(tree_id, index)));
         let (_, inputs) = measure_time(|| self.state.get_merge_inputs(u64::MAX));
-        let (snapshot_bytes, snapshot) =
+        let (checkpoint_bytes, checkpoint) =
             measure_time(|| postcard::to_vec(&self.state).expect("encode state").len());
         let ((), retire) = measure_time(|| self.state.retire_cuts(u64::MAX));
         let mut sweep_times = Vec::new();
@@ -175,8 +175,8 @@ impl Workload {
         println!(
             "shared={} trees={} bytes_per_file={bytes_per_file:.1} commit={commit:.0?} name_view={name_view:.1?} \
              inode_view={inode_view:.1?} cut={cut:.1?} inputs={inputs:.0?} retire={retire:.1?} \
-             sweep_steps={sweep_steps} sweep_p99={sweep_p99:.1?} snapshot={snapshot:.0?} \
-             snapshot_bytes={snapshot_bytes}",
+             sweep_steps={sweep_steps} sweep_p99={sweep_p99:.1?} checkpoint={checkpoint:.0?} \
+             checkpoint_bytes={checkpoint_bytes}",
             self.is_shared, self.tree_count
         );
     }

@@ -2,7 +2,7 @@
 //!
 //! 1. An allocated segment is open while its bit is set in its batch, and sealed for good afterwards.
 //! 2. Only an open segment accepts blocks, and only at or above its `published_count`. So a block that one
-//!    snapshot shows dead is dead in every later one (I7).
+//!    version shows dead is dead in every later one (I7).
 //! 3. A sealed segment without live blocks has no record, and neither has a batch without open segments.
 //! 4. Callers check a whole command with `check_writes` and `check_frees` before they change anything.
 

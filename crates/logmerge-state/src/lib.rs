@@ -2,7 +2,7 @@
 //!
 //! 1. `apply` is deterministic and does no I/O (I5). It checks a whole command before it changes anything, and
 //!    answers an invalid one with [`Output::Invalid`].
-//! 2. Every collection is persistent, so a clone takes constant time. Snapshots, merge planning and ledger
+//! 2. Every collection is persistent, so a clone takes constant time. Checkpoints, merge planning and ledger
 //!    reads work on a clone, outside the lock.
 //! 3. Every server logs the events of each command that it applies, also when it replays its log after a
 //!    restart. `raft_index` identifies the repeats.

@@ -4,8 +4,8 @@
 //! command that publishes it, so they count once (I5).
 //!
 //! Inodes change without deltas before version 5, and when tree nodes are discarded. The table then keeps adding deltas, so it
-//! is off by a constant. A **recount** measures that constant on one snapshot of the state, and adds it. Each event that changes
-//! the constant starts a new **epoch**, and a correction applies only in the epoch of its snapshot.
+//! is off by a constant. A **recount** measures that constant on one held view, and adds it. Each event that changes
+//! the constant starts a new **epoch**, and a correction applies only in the epoch of its view.
 
 use std::collections::BTreeMap;
 

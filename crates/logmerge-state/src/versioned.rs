@@ -1,4 +1,4 @@
-//! Encodes the state at its own version, so that a snapshot describes itself, and an older build reads it until an upgrade
+//! Encodes the state at its own version, so that a checkpoint describes itself, and an older build reads it until an upgrade
 //! is finalized.
 
 use logmerge_format::Versioned;

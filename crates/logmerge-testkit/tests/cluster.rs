@@ -59,9 +59,9 @@ async fn run_model_with_restarts(seed: u64) {
     assert_eq!((segments.len(), state.ledger.live_block_count()), (1, 1), "segments={segments:?}");
 
     sleep(cluster.config().settings.lease).await;
-    let snapshots =
+    let checkpoints =
         [0, 1, 2].map(|index| postcard::to_vec(&cluster.get_server_state(NodeId::Server(index))).unwrap());
-    assert!(snapshots.iter().all(|snapshot| *snapshot == snapshots[0]), "the servers' states differ");
+    assert!(checkpoints.iter().all(|checkpoint| *checkpoint == checkpoints[0]), "the servers' states differ");
 }
 
 #[tokio::test(start_paused = true)]

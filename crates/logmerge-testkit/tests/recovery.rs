@@ -9,7 +9,7 @@ use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ClusterStatus, ServerRequest, StoreMembership};
 use logmerge_runtime::Settings;
-use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk};
+use logmerge_runtime::simulated::{DiskImage, SimulatedDisk};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::{sleep, timeout};
 
@@ -71,7 +71,7 @@ async fn start_with_stopped_survivor(options: ClusterOptions) -> (TestCluster, F
 async fn erase_other_servers(cluster: &TestCluster) {
     for node in [1, 2].map(NodeId::Server) {
         cluster.stop_node(node).await;
-        cluster.get_disk(node).restore_snapshot(&SimulatedDisk::new(0).take_snapshot());
+        cluster.get_disk(node).restore_image(&SimulatedDisk::new(0).take_image());
     }
 }
 
@@ -161,7 +161,7 @@ async fn repeated_recoveries_reuse_no_id_while_the_clock_goes_back() {
 async fn assert_repeated_recoveries_reuse_no_id(clock_step_nanos: i64) {
     let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
     client.close().await.unwrap();
-    let disk_copy = cluster.get_disk(SURVIVOR).take_snapshot();
+    let disk_copy = cluster.get_disk(SURVIVOR).take_image();
     let mut previous_ids = [0; 4];
     for name in ["lost-1", "lost-2", "lost-3"] {
         let client = connect_client(&cluster).await;
@@ -180,7 +180,7 @@ async fn assert_repeated_recoveries_reuse_no_id(clock_step_nanos: i64) {
         if cluster.is_running(SURVIVOR) {
             cluster.stop_node(SURVIVOR).await;
         }
-        cluster.get_disk(SURVIVOR).restore_snapshot(&disk_copy);
+        cluster.get_disk(SURVIVOR).restore_image(&disk_copy);
         cluster.network().get_clock(&SURVIVOR.to_host()).jump_wall_time(clock_step_nanos);
         erase_other_servers(&cluster).await;
         start_servers(&cluster, &[0, 1, 2]).await;
@@ -242,7 +242,7 @@ async fn running_stores_find_the_blocks_that_a_rolled_back_merge_freed() {
 
 /// Commits and merges the file `later` without [`SURVIVOR`], and stops every server and store. Returns the servers'
 /// disks from before and after that.
-async fn stop_with_outdated_survivor() -> (TestCluster, [[DiskSnapshot; 3]; 2]) {
+async fn stop_with_outdated_survivor() -> (TestCluster, [[DiskImage; 3]; 2]) {
     let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
     let old_disks = copy_server_disks(&cluster);
     commit_file(&client, "later").await;
@@ -265,7 +265,7 @@ async fn start_stores(cluster: &TestCluster) {
 
 async fn assert_restored_disks_lose_nothing(
     cluster: &TestCluster,
-    disks: &[DiskSnapshot],
+    disks: &[DiskImage],
     server_indexes: &[u32],
 ) {
     assert_no_leader(cluster).await;
@@ -274,7 +274,7 @@ async fn assert_restored_disks_lose_nothing(
         if cluster.is_running(node) {
             cluster.stop_node(node).await;
         }
-        cluster.get_disk(node).restore_snapshot(&disks[index as usize]);
+        cluster.get_disk(node).restore_image(&disks[index as usize]);
     }
     start_servers(cluster, server_indexes).await;
     assert_consistent(cluster, &["kept", "later"]).await;
@@ -302,8 +302,8 @@ async fn servers_on_empty_or_old_disks_roll_nothing_back() {
         start_stores(&cluster).await;
         cluster.start_node(SURVIVOR).await;
         for &index in started_indexes {
-            let contents = if is_empty { &DiskSnapshot::default() } else { &old_disks[index as usize] };
-            cluster.get_disk(NodeId::Server(index)).restore_snapshot(contents);
+            let contents = if is_empty { &DiskImage::default() } else { &old_disks[index as usize] };
+            cluster.get_disk(NodeId::Server(index)).restore_image(contents);
         }
         start_servers(&cluster, started_indexes).await;
         assert_refused(&cluster, lost_indexes, "It is BEHIND").await;
@@ -324,13 +324,13 @@ async fn store_that_starts_late_stops_servers_that_run_on_old_disks() {
     assert_restored_disks_lose_nothing(&cluster, &disks, &[0, 1, 2]).await;
 }
 
-async fn start_on_disks(cluster: &TestCluster, disks: &[DiskSnapshot; 3]) {
-    (0..).zip(disks).for_each(|(index, disk)| cluster.get_disk(NodeId::Server(index)).restore_snapshot(disk));
+async fn start_on_disks(cluster: &TestCluster, disks: &[DiskImage; 3]) {
+    (0..).zip(disks).for_each(|(index, disk)| cluster.get_disk(NodeId::Server(index)).restore_image(disk));
     start_servers(cluster, &[0, 1, 2]).await;
 }
 
-fn copy_server_disks(cluster: &TestCluster) -> [DiskSnapshot; 3] {
-    SERVERS.map(|node| cluster.get_disk(node).take_snapshot())
+fn copy_server_disks(cluster: &TestCluster) -> [DiskImage; 3] {
+    SERVERS.map(|node| cluster.get_disk(node).take_image())
 }
 
 async fn stop_nodes(cluster: &TestCluster, nodes: &[NodeId]) {
@@ -393,7 +393,7 @@ async fn servers_on_old_disks_serve_no_client_and_overwrite_no_current_disk_whil
     assert!(cluster.get_status().await.waiting_for_stores);
     for (node, disk) in SERVERS.into_iter().zip(&disks).rev() {
         cluster.stop_node(node).await;
-        cluster.get_disk(node).restore_snapshot(disk);
+        cluster.get_disk(node).restore_image(disk);
         cluster.start_node(node).await;
         sleep(LEASE).await;
     }
@@ -458,10 +458,10 @@ async fn recovery_is_refused_after_a_rollback_whose_leader_no_store_has_reached(
 async fn client_that_outlives_a_restore_of_every_disk_is_closed() {
     let (cluster, _) = stop_with_outdated_survivor().await;
     let nodes = [STORES, SERVERS].concat();
-    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_snapshot()));
+    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_image()));
     let restore_backup = async || {
         for (node, disk) in nodes.iter().zip(&backup) {
-            cluster.get_disk(*node).restore_snapshot(disk);
+            cluster.get_disk(*node).restore_image(disk);
             cluster.start_node(*node).await;
         }
     };
@@ -482,19 +482,19 @@ async fn client_that_outlives_a_restore_of_every_disk_is_closed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn restore_of_a_live_snapshot_closes_only_a_client_that_read_a_later_state() {
+async fn restore_of_a_live_image_closes_only_a_client_that_read_a_later_state() {
     let cluster = TestCluster::start(Settings::default()).await;
     let (idle_client, reader) = (connect_client(&cluster).await, connect_client(&cluster).await);
     commit_file(&reader, "kept").await;
     sleep(LEASE).await;
     let nodes = [STORES, SERVERS].concat();
-    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_snapshot()));
+    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_image()));
     let writer = connect_client(&cluster).await;
     commit_file(&writer, "lost").await;
     assert_files(&reader, &["kept", "lost"]).await;
     stop_nodes(&cluster, &nodes).await;
     for (node, disk) in nodes.iter().zip(&backup) {
-        cluster.get_disk(*node).restore_snapshot(disk);
+        cluster.get_disk(*node).restore_image(disk);
         cluster.start_node(*node).await;
     }
     sleep(2 * LEASE).await;
@@ -547,15 +547,15 @@ async fn shard_server_discards_the_commands_that_a_recovery_lost() {
     assert_consistent(&cluster, &["kept", "new"]).await;
 }
 
-fn copy_disks(cluster: &TestCluster, nodes: &[NodeId]) -> Vec<(NodeId, DiskSnapshot)> {
-    nodes.iter().map(|node| (*node, cluster.get_disk(*node).take_snapshot())).collect()
+fn copy_disks(cluster: &TestCluster, nodes: &[NodeId]) -> Vec<(NodeId, DiskImage)> {
+    nodes.iter().map(|node| (*node, cluster.get_disk(*node).take_image())).collect()
 }
 
-async fn restart_on_disks(cluster: &TestCluster, disks: &[(NodeId, DiskSnapshot)]) {
+async fn restart_on_disks(cluster: &TestCluster, disks: &[(NodeId, DiskImage)]) {
     let running_nodes = disks.iter().map(|(node, _)| *node).filter(|node| cluster.is_running(*node));
     stop_nodes(cluster, &Vec::from_iter(running_nodes)).await;
     for (node, disk) in disks {
-        cluster.get_disk(*node).restore_snapshot(disk);
+        cluster.get_disk(*node).restore_image(disk);
         cluster.start_node(*node).await;
     }
 }
@@ -606,7 +606,7 @@ async fn store_that_was_down_during_a_rollback_exits_only_if_it_missed_a_restore
             );
         }
         if is_restored {
-            restart_on_disks(&cluster, &[(STORES[0], DiskSnapshot::default())]).await;
+            restart_on_disks(&cluster, &[(STORES[0], DiskImage::default())]).await;
         }
         assert_consistent(&cluster, &["kept", "new", "old"][..3 - usize::from(is_restored)]).await;
     }
@@ -640,7 +640,7 @@ async fn empty_witness_does_not_verify_servers_on_old_disks() {
     commit_file(&client, "lost").await;
     client.close().await.unwrap();
     cluster.stop_node(STORES[2]).await;
-    disks.push((STORES[1], DiskSnapshot::default()));
+    disks.push((STORES[1], DiskImage::default()));
     restart_on_disks(&cluster, &disks).await;
     sleep(2 * LEASE).await;
     assert!(cluster.get_status().await.waiting_for_stores);

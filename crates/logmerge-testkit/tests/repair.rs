@@ -155,7 +155,7 @@ async fn leaving_store_supplies_the_blocks_when_the_other_disks_are_lost_during_
     sleep(Duration::from_secs(3)).await;
     for node in [NodeId::Store(1), NodeId::Store(2)] {
         test.cluster.stop_node(node).await;
-        test.cluster.get_disk(node).restore_snapshot(&SimulatedDisk::new(0).take_snapshot());
+        test.cluster.get_disk(node).restore_image(&SimulatedDisk::new(0).take_image());
         test.cluster.start_node(node).await;
     }
     test.run_until_placed(&[0, 256, 256, 256]).await;

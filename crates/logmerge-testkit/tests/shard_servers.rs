@@ -61,14 +61,14 @@ async fn list_lagging_servers(cluster: &TestCluster) -> Vec<NodeId> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leader_sends_each_entry_to_sixteen_of_thirty_shard_servers_and_no_snapshot_for_a_restart() {
+async fn leader_sends_each_entry_to_sixteen_of_thirty_shard_servers_and_no_checkpoint_for_a_restart() {
     let cluster = start_cluster(30, Settings::default()).await;
     let leader = cluster.wait_for_leader().await;
     let read_counters =
         || ["feed_sent_entries", "feed_sent_snapshots"].map(|name| read_counter(&cluster, leader, name));
-    let [entry_count, snapshot_count] = read_counters();
+    let [entry_count, checkpoint_count] = read_counters();
     commit_entries(&cluster, 100).await;
-    assert_eq!(read_counters(), [entry_count + 16 * 100, snapshot_count]);
+    assert_eq!(read_counters(), [entry_count + 16 * 100, checkpoint_count]);
     assert_eq!(list_lagging_servers(&cluster).await, []);
 
     let node = NodeId::ShardServer(0);
@@ -77,7 +77,7 @@ async fn leader_sends_each_entry_to_sixteen_of_thirty_shard_servers_and_no_snaps
     let status = cluster
         .wait_for_status(|status| status.healthy && find_server(status, node).unwrap().id > old_id)
         .await;
-    assert_eq!((status.shard_servers.len(), read_counters()[1]), (30, snapshot_count));
+    assert_eq!((status.shard_servers.len(), read_counters()[1]), (30, checkpoint_count));
     sleep(cluster.config().settings.lease / 10).await;
     assert_eq!(list_lagging_servers(&cluster).await, []);
 }
@@ -111,7 +111,7 @@ async fn delayed_shard_server_counts_as_slow() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn election_costs_no_snapshot_and_no_registration() {
+async fn election_costs_no_checkpoint_and_no_registration() {
     let cluster = start_cluster(24, Settings::default()).await;
     let list_ids =
         |status: ClusterStatus| Vec::from_iter(status.shard_servers.iter().map(|server| server.id));

@@ -22,7 +22,7 @@ const OLD: Version = Version(Version::LATEST.0 - 1);
 const NEW: Version = Version::LATEST;
 const SERVERS: [NodeId; 3] = [NodeId::Server(0), NodeId::Server(1), NodeId::Server(2)];
 
-/// The log is short, so that servers of both versions write, send and load snapshots.
+/// The log is short, so that servers of both versions write, send and load checkpoints.
 fn create_settings(max_version: Version) -> Settings {
     Settings { max_version, raft_log_size: ByteSize::kib(4), direct_session_limit: 0, ..Settings::default() }
 }

@@ -1,6 +1,6 @@
-//! Checks one snapshot of a running cluster, and changes nothing.
+//! Checks one view of a running cluster, and changes nothing.
 //!
-//! 1. The leader holds a snapshot of the roots and the ledger, and the stores keep its blocks (`snapshot`).
+//! 1. The leader holds a view of the roots and the ledger, and the stores keep its blocks (`held_view`).
 //! 2. Tasks walk all trees in disjoint key ranges (`scan`, `tree_walker`) and merge their items. They check what is
 //!    local to an inode group (`namespace`), mark the referenced blocks (`ownership`), and add the references
 //!    between groups to hash sums (`references`).
@@ -12,6 +12,7 @@
 //! Memory grows with the ledger and the unmerged trees, as a server's does, and not with the main tree's items.
 
 mod cycles;
+mod held_view;
 mod lost_nodes;
 mod namespace;
 mod ownership;
@@ -19,7 +20,6 @@ mod references;
 mod replicas;
 mod report;
 mod scan;
-mod snapshot;
 #[cfg(test)]
 mod tests;
 mod tree_walker;
@@ -32,10 +32,10 @@ use logmerge_format::BlockError;
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 use logmerge_store::BlockClient;
 
+use self::held_view::{HeldViewHandle, RetryingReader};
 pub use self::lost_nodes::{LostMetadata, find_lost_metadata};
 pub use self::report::{FsckReport, FsckTotals, Problem, ProblemKind};
 use self::scan::Checker;
-use self::snapshot::{RetryingReader, SnapshotHandle};
 
 const MAX_ATTEMPT_COUNT: u32 = 5;
 
@@ -79,13 +79,13 @@ pub enum FsckError {
     )]
     IncompleteScan { node_count: usize },
     #[error(
-        "snapshot was lost in every attempt: the leader changed, or a store is nearly full and clients are writing \
+        "held view was lost in every attempt: the leader changed, or a store is nearly full and clients are writing \
          (attempt_count={MAX_ATTEMPT_COUNT})"
     )]
-    SnapshotLost,
+    HeldViewLost,
 }
 
-/// Checks the cluster. `transport` needs an administrator's credentials. Restarts if the snapshot is lost.
+/// Checks the cluster. `transport` needs an administrator's credentials. Restarts if the view is lost.
 pub async fn check_cluster(
     transport: Transport,
     options: &FsckOptions,
@@ -94,32 +94,31 @@ pub async fn check_cluster(
     let server_client = ServerClient::new(transport.clone());
     let block_client = BlockClient::new(transport.clone(), server_client.clone());
     for attempt_number in 1..=MAX_ATTEMPT_COUNT {
-        let snapshot = SnapshotHandle::new(transport.environment(), server_client.clone());
-        let roots = snapshot.create_snapshot().await?;
+        let view = HeldViewHandle::new(transport.environment(), server_client.clone());
+        let roots = view.create_view().await?;
         let check = async {
-            let segments = snapshot.read_segments().await?;
-            let blocks =
-                Arc::new(RetryingReader { block_client: block_client.clone(), lease: snapshot.lease });
+            let segments = view.read_segments().await?;
+            let blocks = Arc::new(RetryingReader { block_client: block_client.clone(), lease: view.lease });
             let checker = Checker::new(roots, segments, blocks, *options);
             let totals = checker.check_trees(report_progress).await;
-            replicas::check_replicas(&checker, &block_client, snapshot.lease).await?;
+            replicas::check_replicas(&checker, &block_client, view.lease).await?;
             let report = checker.problems.create_report(totals);
             if !report.is_clean() {
-                // The stores may have dropped the blocks of a snapshot that was lost since the last renewal.
-                snapshot.renew_snapshot().await?;
+                // The stores may have dropped the blocks of a view that was lost since the last renewal.
+                view.renew_view().await?;
             }
             Ok(report)
         };
         let result = tokio::select! {
             biased;
-            Err(error) = snapshot.renew_periodically() => Err(error),
+            Err(error) = view.renew_periodically() => Err(error),
             result = check => result,
         };
-        snapshot.release_snapshot().await;
+        view.release_view().await;
         match result {
-            Err(FsckError::SnapshotLost) => tracing::warn!(attempt_number, "snapshot was lost"),
+            Err(FsckError::HeldViewLost) => tracing::warn!(attempt_number, "held view was lost"),
             result => return result,
         }
     }
-    Err(FsckError::SnapshotLost)
+    Err(FsckError::HeldViewLost)
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use logmerge_btree::NodeReader;
 use logmerge_format::{BlockReader, DataBlock, Key, KeyKind, KeyRange, NodeRef};
-use logmerge_rpc::messages::{SegmentKind, SegmentState, SnapshotRoots};
+use logmerge_rpc::messages::{HeldViewRoots, SegmentKind, SegmentState};
 use tokio::task::JoinSet;
 
 use super::cycles::CycleFinder;
@@ -34,7 +34,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The state that all tasks of one check share.
 pub struct Checker {
-    pub roots: SnapshotRoots,
+    pub roots: HeldViewRoots,
     pub ownership: BlockOwnership,
     pub problems: ProblemLog,
     pub options: FsckOptions,
@@ -56,7 +56,7 @@ pub struct ScanResult {
 
 impl Checker {
     pub fn new(
-        roots: SnapshotRoots,
+        roots: HeldViewRoots,
         segments: Vec<(SegmentKind, SegmentState)>,
         blocks: Arc<dyn BlockReader>,
         options: FsckOptions,

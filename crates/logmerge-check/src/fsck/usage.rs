@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use logmerge_format::{InodeValue, QuotaId, Usage};
-use logmerge_rpc::messages::SnapshotUsage;
+use logmerge_rpc::messages::HeldViewUsage;
 use logmerge_runtime::HashMap;
 
 use super::report::{ProblemKind, ProblemLog};
@@ -13,7 +13,7 @@ use super::report::{ProblemKind, ProblemLog};
 pub struct UsageCounter(HashMap<QuotaId, Usage>);
 
 impl UsageCounter {
-    pub fn add_inode(&mut self, inode: &InodeValue, table: &SnapshotUsage) {
+    pub fn add_inode(&mut self, inode: &InodeValue, table: &HeldViewUsage) {
         for (id, usage) in inode.iter_charges() {
             if !table.has_overflowed || matches!(id, QuotaId::Project(_)) || table.entries.contains_key(&id) {
                 *self.0.entry(id).or_default() += usage;
@@ -25,7 +25,7 @@ impl UsageCounter {
         other.0.into_iter().for_each(|(id, usage)| *self.0.entry(id).or_default() += usage);
     }
 
-    pub fn report_mismatches(&self, table: &SnapshotUsage, problems: &ProblemLog) {
+    pub fn report_mismatches(&self, table: &HeldViewUsage, problems: &ProblemLog) {
         problems.record_usage_check();
         for id in BTreeSet::from_iter(self.0.keys().chain(table.entries.keys())) {
             let [expected, actual] =

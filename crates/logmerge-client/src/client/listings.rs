@@ -4,7 +4,7 @@
 //! view, or among this client's uncommitted changes. So after a writer has revoked the lock, the listing continues without it.
 //! That does not hold for unpublished names, so a listing with those ends in one batch from the cache, or waits for their commit.
 //!
-//! A **snapshot** is a view and a copy of the uncommitted changes. Blocks are immutable, so reading it pins no lock. A
+//! A **detached listing** is a view and a copy of the uncommitted changes. Blocks are immutable, so reading it pins no lock. A
 //! directory that many log trees hold is read that way from the start, since its scan can take seconds.
 
 use std::collections::BTreeMap;
@@ -19,10 +19,10 @@ use crate::keys::parse_item_key;
 use crate::operations::loader::{Load, ReadRetries};
 use crate::{Blocked, Client, ClientError, Operation, ViewReader};
 
-/// A directory in at least this many log trees is listed from a snapshot.
-const MIN_SNAPSHOT_TREES: usize = 5;
-/// The most committed names, and the most uncommitted changes, that are read from one snapshot.
-const MAX_SNAPSHOT_ITEMS: usize = 8192;
+/// A directory in at least this many log trees is listed from a detached listing.
+const MIN_DETACHED_TREES: usize = 5;
+/// The most committed names, and the most uncommitted changes, that are read from one detached listing.
+const MAX_DETACHED_ITEMS: usize = 8192;
 
 /// The entries of a prefix of the requested range.
 pub struct EntryBatch {
@@ -44,7 +44,7 @@ pub struct ListingState {
     view: Option<(Arc<View>, u64)>,
 }
 
-struct Snapshot {
+struct DetachedListing {
     range: KeyRange,
     /// `None` if the lock was not held.
     slot: Option<Arc<ViewSlot>>,
@@ -55,11 +55,11 @@ struct Snapshot {
 
 enum Scan {
     Items(EntryBatch),
-    Snapshot(Snapshot),
+    Detached(DetachedListing),
 }
 
 impl Operation<'_> {
-    /// Logs a batch from a snapshot of `range` as an answer. Returns `false` if `client_id`, which took it, has been fenced.
+    /// Logs a batch from a detached listing of `range` as an answer. Returns `false` if `client_id`, which took it, has been fenced.
     fn log_batch(&mut self, range: &KeyRange, batch: &EntryBatch, client_id: Option<ClientId>) -> bool {
         let is_current = self.state.session.client_id() == client_id;
         if is_current && self.state.needs_answer_log() {
@@ -70,7 +70,7 @@ impl Operation<'_> {
         is_current
     }
 
-    fn take_snapshot(
+    fn detach_listing(
         &mut self,
         range: &KeyRange,
         slot: Option<Arc<ViewSlot>>,
@@ -78,11 +78,11 @@ impl Operation<'_> {
     ) -> Scan {
         let mut range = range.clone();
         let changes =
-            self.state.get_shard(&range.start).copy_uncommitted_prefix(&mut range, MAX_SNAPSHOT_ITEMS);
-        Scan::Snapshot(Snapshot { range, slot, view, changes })
+            self.state.get_shard(&range.start).copy_uncommitted_prefix(&mut range, MAX_DETACHED_ITEMS);
+        Scan::Detached(DetachedListing { range, slot, view, changes })
     }
 
-    fn scan_or_take_snapshot(
+    fn scan_or_detach_listing(
         &mut self,
         range: &KeyRange,
         limit: usize,
@@ -94,13 +94,13 @@ impl Operation<'_> {
                 || self.state.get_lock_view().is_revoked(range, LockMode::Shared))
         {
             let view = listing.view.clone().filter(|(_, tick)| *tick > self.state.commits.last_commit_tick());
-            return Ok(self.take_snapshot(range, None, view.map(|(view, _)| view)));
+            return Ok(self.detach_listing(range, None, view.map(|(view, _)| view)));
         }
         self.lock_range(range.clone(), LockMode::Shared)?;
         // The next batch would find the lock released, and would need a new view.
         let is_uncached = self.state.get_lock_view().is_revoked(range, LockMode::Shared);
         let (limit, tick) =
-            (if is_uncached { limit.max(MAX_SNAPSHOT_ITEMS) } else { limit }, self.state.process.tick());
+            (if is_uncached { limit.max(MAX_DETACHED_ITEMS) } else { limit }, self.state.process.tick());
         let to_scan = |items: Vec<(Key, Bytes)>| {
             let next_key = items.get(limit - 1).map(|(key, _)| key.to_successor());
             Scan::Items(EntryBatch { items, next_key, is_uncached })
@@ -118,13 +118,13 @@ impl Operation<'_> {
         if let Some(view) = slot.view.get().cloned() {
             let directory = parse_item_key(&range.start).inode;
             if !is_uncached
-                && !ViewReader::new(&self.shared.nodes, &view).has_name_trees(directory, MIN_SNAPSHOT_TREES)
+                && !ViewReader::new(&self.shared.nodes, &view).has_name_trees(directory, MIN_DETACHED_TREES)
             {
                 return self.scan(range, LockMode::Shared, limit).map(to_scan);
             }
             // An older view lacks commits of this client that only the item cache has (I4).
             if slot.created_tick > self.state.commits.last_commit_tick() {
-                return Ok(self.take_snapshot(range, Some(slot), Some(view)));
+                return Ok(self.detach_listing(range, Some(slot), Some(view)));
             }
             self.get_exclusive_state()?.items.views_mut().remove_range(range);
         }
@@ -134,7 +134,7 @@ impl Operation<'_> {
 
 impl Client {
     /// Reads entries from the start of `range`, which is not empty and lies within the names of one directory. The batch
-    /// has `limit` entries or reaches the end, unless its lock is revoked or it comes from a snapshot; then it may have any number.
+    /// has `limit` entries or reaches the end, unless its lock is revoked or it comes from a detached listing; then it may have any number.
     ///
     /// `check` runs in the same operation, as in [`Client::run`], and writes nothing.
     pub async fn list_entries<E: From<ClientError> + From<Blocked>>(
@@ -147,7 +147,7 @@ impl Client {
         let mut retries = ReadRetries::default();
         loop {
             let scan = self.run(|operation| {
-                let scan = operation.scan_or_take_snapshot(range, limit, listing);
+                let scan = operation.scan_or_detach_listing(range, limit, listing);
                 check(operation)?;
                 if let Ok(scan) = &scan {
                     let entry_count = if let Scan::Items(batch) = scan { batch.items.len() } else { limit };
@@ -168,12 +168,12 @@ impl Client {
                 *listing = ListingState { client_id, locked_names: Some(range.clone()), view: None };
                 range.clone()
             });
-            let snapshot = match scan {
+            let detached = match scan {
                 Scan::Items(batch) => return Ok(batch),
-                Scan::Snapshot(snapshot) => snapshot,
+                Scan::Detached(detached) => detached,
             };
-            self.shared.metrics.snapshot_scans.inc();
-            let view = match snapshot.view.clone() {
+            self.shared.metrics.detached_listings.inc();
+            let view = match detached.view.clone() {
                 Some(view) => view,
                 None => {
                     let tick = self.shared.state.lock().advance_tick();
@@ -181,9 +181,9 @@ impl Client {
                     listing.view.insert((view, tick)).0.clone()
                 }
             };
-            match Box::pin(self.shared.read_range(&view, &snapshot.range, MAX_SNAPSHOT_ITEMS)).await {
+            match Box::pin(self.shared.read_range(&view, &detached.range, MAX_DETACHED_ITEMS)).await {
                 Ok(items) => {
-                    let batch = self.finish_snapshot(snapshot, items, &range.end);
+                    let batch = self.finish_detached_listing(detached, items, &range.end);
                     if self.run(|operation| Ok::<_, E>(operation.log_batch(range, &batch, client_id))).await?
                     {
                         return Ok(batch);
@@ -194,16 +194,21 @@ impl Client {
             }
             // A merge may have freed the view's blocks.
             listing.view = None;
-            if let Some(slot) = snapshot.slot {
+            if let Some(slot) = detached.slot {
                 self.shared.state.lock().items.views_mut().remove_older_slots(range, slot.created_tick + 1);
             }
         }
     }
 
-    /// Caches `items`, the first of the snapshot's view, and applies the snapshot's changes to them.
-    fn finish_snapshot(&self, snapshot: Snapshot, mut items: Vec<(Key, Bytes)>, end: &Key) -> EntryBatch {
-        let Snapshot { mut range, slot, mut changes, .. } = snapshot;
-        if let Some((last_key, _)) = items.get(MAX_SNAPSHOT_ITEMS - 1) {
+    /// Caches `items`, the first of the detached listing's view, and applies the detached listing's changes to them.
+    fn finish_detached_listing(
+        &self,
+        detached: DetachedListing,
+        mut items: Vec<(Key, Bytes)>,
+        end: &Key,
+    ) -> EntryBatch {
+        let DetachedListing { mut range, slot, mut changes, .. } = detached;
+        if let Some((last_key, _)) = items.get(MAX_DETACHED_ITEMS - 1) {
             range.end = last_key.to_successor();
         }
         let is_cached = slot.is_some_and(|slot| {

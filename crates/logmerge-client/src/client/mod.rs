@@ -249,7 +249,7 @@ impl Client {
         }
     }
 
-    /// The first `limit` committed items of a lock range, read from one snapshot without a lock.
+    /// The first `limit` committed items of a lock range, read from one applied state without a lock.
     pub async fn scan_committed(
         &self,
         range: KeyRange,

@@ -1,7 +1,7 @@
 //! The view through which each held lock range is read.
 //!
 //! While a slot stays on a key, the client has held that key's lock without interruption since before the view's
-//! snapshot, and the item cache has every change that the client has committed there since. A slot is inserted
+//! applied state, and the item cache has every change that the client has committed there since. A slot is inserted
 //! before its view is requested, and a load is discarded unless its slot is still there, so neither a slow reply
 //! nor a slow read can expose an old item (I4).
 

@@ -166,7 +166,7 @@ impl Model {
     }
 }
 
-/// A listing may be read from a snapshot, so it must equal the model at some moment of the call.
+/// A listing may be read from a detached listing, so it must equal the model at some moment of the call.
 async fn check_listing(client: &Client, model: &RefCell<Model>, directory_index: usize) {
     let range = KeyRange::for_kind(model.borrow().inodes[directory_index], KeyKind::DirectoryEntry);
     let write_count = model.borrow().undo_log.len();

@@ -114,7 +114,7 @@ async fn file_larger_than_the_caches_is_read_ahead() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn snapshot_includes_a_commit_after_the_grant() {
+async fn detached_listing_includes_a_commit_after_the_grant() {
     let (cluster, [writer, lister]) = start_cluster(Settings::default()).await;
     cluster.set_merge_paused(true).await;
     for index in 0..5 {

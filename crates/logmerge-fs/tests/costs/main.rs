@@ -287,7 +287,7 @@ async fn merged_prefix_beside_a_writer_is_locked_as_one_range() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn listing_under_writers_takes_few_snapshots() {
+async fn listing_under_writers_is_detached_few_times() {
     let harness = &Harness::start(["shared".to_owned()]).await;
     let mut expected_paths = Vec::from_iter((0..9000).map(|index| format!("shared/{index:04}")));
     let write_files = expected_paths.chunks(1000).enumerate().map(async |(index, paths)| {
@@ -312,9 +312,9 @@ async fn listing_under_writers_takes_few_snapshots() {
     paths.retain(|path| !path.contains('.'));
     assert!(paths == expected_paths, "wrong listing (entry_count={})", paths.len());
     // Each of the two batches is read again if it was cached and its lock then revoked.
-    let snapshot_count =
+    let detached_count =
         lister.file_system.environment().metrics.read_counter("client_snapshot_scans").unwrap();
-    assert!((2..=4).contains(&snapshot_count), "snapshot_count={snapshot_count}");
+    assert!((2..=4).contains(&detached_count), "detached_count={detached_count}");
 }
 
 #[tokio::test(start_paused = true)]

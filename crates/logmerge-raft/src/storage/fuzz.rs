@@ -31,7 +31,7 @@ fn create_files(identity: Identity) -> [(&'static str, Vec<Vec<u8>>); 4] {
     let removals = [Record::Truncate(4), Record::Purge(create_entry(0).log_id), Record::Marker];
     [
         (IDENTITY_NAME, vec![postcard::to_vec(&(identity, 1_u32, Version::FIRST_GATED)).unwrap()]),
-        (SNAPSHOT_NAME, vec![postcard::to_vec(&applied).unwrap(), Vec::new()]),
+        (CHECKPOINT_NAME, vec![postcard::to_vec(&applied).unwrap(), Vec::new()]),
         ("raft-log-000000000000", appends.chain([Vec::new()]).collect()),
         ("raft-log-000000000001", removals.map(|record| postcard::to_vec(&record).unwrap()).into()),
     ]
@@ -58,7 +58,7 @@ fn mutated_data_directory_loads_or_is_refused() {
             let mut position = ChunkPosition::FIRST;
             for payload in &payloads {
                 contents.extend(match name {
-                    SNAPSHOT_NAME => position.encode_chunk(payload),
+                    CHECKPOINT_NAME => position.encode_chunk(payload),
                     _ => frame::encode_frame(salt, contents.len() as u64, payload),
                 });
             }

@@ -62,7 +62,7 @@ impl Identity {
 
     pub(super) fn write_generation(&self, disk: &dyn Disk, generation: u32) -> io::Result<()> {
         let mut payload = Vec::new();
-        // Development builds of version 4, whose snapshots and commands differ, wrote no third field.
+        // Development builds of version 4, whose checkpoints and commands differ, wrote no third field.
         encode_value(&(self, generation, Version::FIRST_GATED), &mut payload);
         replace_file(disk, IDENTITY_NAME, &encode_frame(0, 0, &payload))
     }

@@ -14,7 +14,7 @@ pub(super) enum Record {
     Append(Entry),
     /// Removes the entries from this index on.
     Truncate(u64),
-    /// Removes the entries up to this one, which a snapshot covers.
+    /// Removes the entries up to this one, which a checkpoint covers.
     Purge(LogId),
     /// Removes all entries. The log continues after this one.
     Reset(Option<LogId>),
@@ -79,18 +79,18 @@ impl LogContents {
         }
     }
 
-    /// Returns the record that makes a loaded log continue the snapshot that ends at `snapshot_end`, if it does
-    /// not. A snapshot can be ahead of the synced log or conflict with it, and corruption can lose a purge record.
-    pub fn align_with_snapshot(&self, snapshot_end: Option<LogId>) -> Option<Record> {
+    /// Returns the record that makes a loaded log continue the checkpoint that ends at `checkpoint_end`, if it does
+    /// not. A checkpoint can be ahead of the synced log or conflict with it, and corruption can lose a purge record.
+    pub fn align_with_checkpoint(&self, checkpoint_end: Option<LogId>) -> Option<Record> {
         let follows_purged =
             self.get_first_index().is_none_or(|index| index == self.last_purged.next_index());
         let contains = |log_id: &LogId| {
             self.entries.get(&log_id.index).is_some_and(|sized| sized.entry.log_id == *log_id)
         };
-        match snapshot_end.filter(contains) {
+        match checkpoint_end.filter(contains) {
             Some(log_id) => (!follows_purged).then_some(Record::Purge(log_id)),
-            None if follows_purged && self.last_purged == snapshot_end => None,
-            None => Some(Record::Reset(snapshot_end)),
+            None if follows_purged && self.last_purged == checkpoint_end => None,
+            None => Some(Record::Reset(checkpoint_end)),
         }
     }
 

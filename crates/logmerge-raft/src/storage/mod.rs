@@ -1,13 +1,14 @@
-//! A server's data directory: identity, Raft log and snapshot. `docs/internals/format.md` gives the byte layouts.
+//! A server's data directory: identity, Raft log and checkpoint. `docs/internals/format.md` gives the byte layouts.
 //!
 //! Corruption is reduced to the cases that the restart rule covers. A log is cut at its first corrupt frame,
-//! which makes an old disk. A corrupt identity or snapshot, an unreadable sector, or entries that are not consecutive
+//! which makes an old disk. A corrupt identity or checkpoint, an unreadable sector, or entries that are not consecutive
 //! discard all files, which makes an empty disk. The only server of a cluster has no peer to catch up from, so it
 //! refuses to start instead and changes nothing.
 //!
 //! A directory of an earlier format stays unchanged until its server enters a generation. That rewrites its identity, which
 //! older builds then refuse. [`crate::upgrade`] replaces the rest. Log records and commands decode alike in all versions.
 
+mod checkpoint;
 mod directory;
 mod frame;
 #[cfg(test)]
@@ -16,11 +17,12 @@ mod identity;
 mod log_contents;
 mod log_store;
 mod segments;
-mod snapshot;
 
 use std::io;
 use std::sync::Arc;
 
+use checkpoint::CHECKPOINT_NAME;
+pub(crate) use checkpoint::{Checkpoint, CheckpointFile, CheckpointStore, CheckpointWriter, ChunkPosition};
 pub(crate) use directory::DataDirectory;
 use frame::has_earlier_version;
 pub(crate) use frame::{decode_value, encode_value};
@@ -32,12 +34,10 @@ use logmerge_format::{FORMAT_VERSION, Version};
 use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
 use segments::{LogEnd, SegmentWriter, has_earlier_frames, read_segments};
-use snapshot::SNAPSHOT_NAME;
-pub(crate) use snapshot::{ChunkPosition, Snapshot, SnapshotFile, SnapshotStore, SnapshotWriter};
 
 use crate::applied_state::AppliedState;
 use crate::restart_rule::Activation;
-use crate::types::{LogId, RaftId, SnapshotMeta, create_generation_entry};
+use crate::types::{CheckpointMeta, LogId, RaftId, create_generation_entry};
 use crate::version_change::check_entries;
 use crate::{LogGaps, StateMachine};
 
@@ -122,7 +122,7 @@ fn check_index(log_id: Option<LogId>) -> io::Result<()> {
 #[derive(Default)]
 struct DiskContents<S> {
     applied: AppliedState<S>,
-    snapshot: Option<Snapshot>,
+    checkpoint: Option<Checkpoint>,
     needs_upgrade: bool,
     log: LogContents,
     log_end: LogEnd,
@@ -131,7 +131,7 @@ struct DiskContents<S> {
 impl<S: StateMachine> DiskContents<S> {
     fn read(directory: &DataDirectory, max_version: Version) -> io::Result<Self> {
         let mut contents = Self::default();
-        match SnapshotFile::open(directory) {
+        match CheckpointFile::open(directory) {
             Ok(file) => {
                 let version = file.read_format_version()?;
                 contents.needs_upgrade = version != Some(FORMAT_VERSION);
@@ -159,15 +159,15 @@ impl<S: StateMachine> DiskContents<S> {
                     _ => {
                         let chunk = file.read_chunk(&mut { ChunkPosition::FIRST })?;
                         let mut input = chunk.as_slice();
-                        let _fields_before_state: (SnapshotMeta, u64, u64) = decode_value(&mut input)?;
-                        (S::decode_version(input).check_supported(max_version, "the Raft snapshot"))
+                        let _fields_before_state: (CheckpointMeta, u64, u64) = decode_value(&mut input)?;
+                        (S::decode_version(input).check_supported(max_version, "the Raft checkpoint"))
                             .map_err(io::Error::other)?;
                         file.decode()?
                     }
                 };
                 check_index(contents.applied.meta.last_log_id)?;
-                contents.snapshot =
-                    Some(Snapshot { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
+                contents.checkpoint =
+                    Some(Checkpoint { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 contents.needs_upgrade = has_earlier_frames(&*directory.disk)?;
@@ -187,7 +187,7 @@ impl<S: StateMachine> DiskContents<S> {
             Ok(contents.log.get_last_log_id().next_index())
         })?;
         if contents.log.last_purged > contents.applied.meta.last_log_id {
-            return Err(frame::create_corruption_error(SNAPSHOT_NAME, 0));
+            return Err(frame::create_corruption_error(CHECKPOINT_NAME, 0));
         }
         let expected_index = contents.applied.meta.last_log_id.next_index();
         if let Some(index) = contents.log.get_first_index().filter(|index| *index > expected_index) {
@@ -206,8 +206,8 @@ pub(crate) struct Storage<S> {
     log_size_bytes: u64,
     pub generation: u32,
     pub log: LogStore,
-    pub snapshots: Arc<SnapshotStore>,
-    /// The state in the snapshot.
+    pub checkpoints: Arc<CheckpointStore>,
+    /// The state in the checkpoint.
     pub applied: AppliedState<S>,
     /// The log continues a state of an earlier format version.
     pub needs_upgrade: bool,
@@ -233,19 +233,19 @@ impl<S: StateMachine> Storage<S> {
         }
         match generation {
             Some(generation) if has_earlier_version(&*directory.disk, IDENTITY_NAME)? => {
-                let DiskContents { applied, snapshot, needs_upgrade, mut log, .. } =
+                let DiskContents { applied, checkpoint, needs_upgrade, mut log, .. } =
                     contents.unwrap_or_default();
-                if let Some(record) = log.align_with_snapshot(applied.meta.last_log_id) {
+                if let Some(record) = log.align_with_checkpoint(applied.meta.last_log_id) {
                     log.apply_record(record);
                 }
                 let log = LogStore::new(directory.clone(), log, None);
-                let snapshots = Arc::new(SnapshotStore::new(directory, snapshot));
+                let checkpoints = Arc::new(CheckpointStore::new(directory, checkpoint));
                 Ok(Self {
                     identity,
                     log_size_bytes,
                     generation,
                     log,
-                    snapshots,
+                    checkpoints,
                     applied,
                     needs_upgrade,
                     is_read_only: true,
@@ -264,7 +264,7 @@ impl<S: StateMachine> Storage<S> {
         contents: Option<DiskContents<S>>,
     ) -> io::Result<Self> {
         let is_discarded = contents.is_none();
-        let DiskContents { applied, snapshot, needs_upgrade, mut log, log_end } =
+        let DiskContents { applied, checkpoint, needs_upgrade, mut log, log_end } =
             contents.unwrap_or_default();
         let writer = directory.modify(|disk| {
             remove_files(disk, TEMPORARY_SUFFIX)?;
@@ -273,11 +273,12 @@ impl<S: StateMachine> Storage<S> {
             }
             let mut writer = SegmentWriter::open(disk, log_end, (log_size_bytes / SEGMENTS_PER_LOG).max(1))?;
             identity.write_generation(disk, generation)?;
-            let snapshot_end = applied.meta.last_log_id;
-            // An upgrade may have stopped before its purge. No other server may get the entries that its snapshot replaces.
-            let is_purge_due = !needs_upgrade && log.last_purged < snapshot_end && has_earlier_frames(disk)?;
-            let due_purge = snapshot_end.filter(|_| is_purge_due).map(Record::Purge);
-            if let Some(record) = log.align_with_snapshot(snapshot_end).or(due_purge) {
+            let checkpoint_end = applied.meta.last_log_id;
+            // An upgrade may have stopped before its purge. No other server may get the entries that its checkpoint replaces.
+            let is_purge_due =
+                !needs_upgrade && log.last_purged < checkpoint_end && has_earlier_frames(disk)?;
+            let due_purge = checkpoint_end.filter(|_| is_purge_due).map(Record::Purge);
+            if let Some(record) = log.align_with_checkpoint(checkpoint_end).or(due_purge) {
                 let mut payload = Vec::new();
                 encode_value(&record, &mut payload);
                 writer.append(disk, &payload, 0)?;
@@ -286,13 +287,13 @@ impl<S: StateMachine> Storage<S> {
             Ok(writer)
         })?;
         let log = LogStore::new(directory.clone(), log, Some(writer));
-        let snapshots = Arc::new(SnapshotStore::new(directory, snapshot));
+        let checkpoints = Arc::new(CheckpointStore::new(directory, checkpoint));
         Ok(Self {
             identity,
             log_size_bytes,
             generation,
             log,
-            snapshots,
+            checkpoints,
             applied,
             needs_upgrade,
             is_read_only: false,
@@ -301,7 +302,7 @@ impl<S: StateMachine> Storage<S> {
 
     /// Stores the generation of `activation`, after discarding a disk that missed a generation or `has_diverged`. Blocks.
     pub fn enter_generation(mut self, activation: Activation, has_diverged: bool) -> io::Result<Self> {
-        let directory = self.snapshots.directory.clone();
+        let directory = self.checkpoints.directory.clone();
         if self.is_read_only {
             let Self { identity, log_size_bytes, generation, .. } = self;
             drop(self);

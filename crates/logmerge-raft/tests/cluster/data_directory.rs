@@ -39,7 +39,7 @@ async fn assert_refused_unchanged(cluster: &mut Cluster, expected_message: &str)
     assert!(read_files(&cluster.disks[0]) == expected_files, "the disk has changed (message={message:?})");
 }
 
-/// Returns a stopped cluster whose disks each have a snapshot and several log segments.
+/// Returns a stopped cluster whose disks each have a checkpoint and several log segments.
 async fn create_stopped_cluster(server_count: usize) -> Cluster {
     let mut cluster = Cluster::start(server_count).await;
     for batch_count in [60, 20] {
@@ -79,9 +79,9 @@ async fn directory_of_another_cluster_or_server_is_refused_unchanged() {
 #[tokio::test(start_paused = true)]
 async fn newer_format_version_is_refused_unchanged() {
     let mut cluster = Cluster::format(3, 1);
-    let formatted_disk = cluster.disks[0].take_snapshot();
+    let formatted_disk = cluster.disks[0].take_image();
     for (name, mut frame) in read_files(&cluster.disks[0]) {
-        cluster.disks[0].restore_snapshot(&formatted_disk);
+        cluster.disks[0].restore_image(&formatted_disk);
         frame[3] = Version::LATEST.0 + 1;
         let checksum =
             crc_fast::checksum(crc_fast::CrcAlgorithm::Crc64Nvme, &[&frame[..16], &frame[24..]].concat());
@@ -114,11 +114,11 @@ fn damage_file(disk: &SimulatedDisk, name: &str, offset: Option<u64>) {
 #[tokio::test(start_paused = true)]
 async fn corrupt_or_missing_file_is_replaced_from_the_other_servers() {
     let mut cluster = create_stopped_cluster(3).await;
-    let intact_disks: Vec<_> = cluster.disks.iter().map(SimulatedDisk::take_snapshot).collect();
+    let intact_disks: Vec<_> = cluster.disks.iter().map(SimulatedDisk::take_image).collect();
     // Server 2 coordinates the formation if it believes that its log is as recent as the others.
     for name in cluster.list_files(2, "") {
         for offset in DAMAGED_OFFSETS {
-            cluster.disks.iter().zip(&intact_disks).for_each(|(disk, intact)| disk.restore_snapshot(intact));
+            cluster.disks.iter().zip(&intact_disks).for_each(|(disk, intact)| disk.restore_image(intact));
             damage_file(&cluster.disks[2], &name, offset);
             for _ in 0..2 {
                 cluster.start_stopped_servers().await;
@@ -178,18 +178,18 @@ async fn segment_with_the_frames_of_another_is_corrupt() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn snapshot_with_a_frame_of_an_earlier_one_is_corrupt() {
+async fn checkpoint_with_a_frame_of_an_earlier_one_is_corrupt() {
     let mut cluster = Cluster::start(1).await;
     let (_, leadership) = cluster.wait_for_leader().await;
-    let mut snapshots = Vec::new();
+    let mut checkpoints = Vec::new();
     for value in 0..2 {
         cluster.history.propose(&leadership, Command::new(value, 3 << 20)).await.unwrap();
         sleep(Duration::from_secs(1)).await;
-        snapshots.push(read_file(&cluster.disks[0], "raft-snapshot"));
+        checkpoints.push(read_file(&cluster.disks[0], "raft-snapshot"));
     }
     cluster.crash_all_servers().await;
-    assert_eq!(get_frame_length(&snapshots[0]), get_frame_length(&snapshots[1]));
-    overwrite_file(&cluster.disks[0], "raft-snapshot", &snapshots[0][..get_frame_length(&snapshots[0])]);
+    assert_eq!(get_frame_length(&checkpoints[0]), get_frame_length(&checkpoints[1]));
+    overwrite_file(&cluster.disks[0], "raft-snapshot", &checkpoints[0][..get_frame_length(&checkpoints[0])]);
     assert_refused_unchanged(&mut cluster, "file=raft-snapshot").await;
 }
 
@@ -206,11 +206,11 @@ async fn file_with_an_unreadable_sector_is_replaced_from_the_other_servers() {
 #[tokio::test(start_paused = true)]
 async fn only_server_refuses_a_corrupt_or_missing_file_unchanged() {
     let mut cluster = create_stopped_cluster(1).await;
-    let intact_disk = cluster.disks[0].take_snapshot();
+    let intact_disk = cluster.disks[0].take_image();
     let oldest_segment = cluster.list_files(0, "raft-log-").remove(0);
     for name in cluster.list_files(0, "") {
         for offset in DAMAGED_OFFSETS {
-            cluster.disks[0].restore_snapshot(&intact_disk);
+            cluster.disks[0].restore_image(&intact_disk);
             damage_file(&cluster.disks[0], &name, offset);
             let is_oldest_missing = name == oldest_segment && offset.is_none();
             let expected_message = if is_oldest_missing { "lacks entries" } else { &format!("file={name}") };
@@ -222,7 +222,7 @@ async fn only_server_refuses_a_corrupt_or_missing_file_unchanged() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn leader_rewrites_a_corrupt_snapshot_instead_of_sending_it() {
+async fn leader_rewrites_a_corrupt_checkpoint_instead_of_sending_it() {
     let mut cluster = create_stopped_cluster(3).await;
     cluster.start_stopped_servers().await;
     cluster.verify().await;

@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::try_join_all;
 use logmerge_raft::{Leadership, Replica, ReplicaError};
 use logmerge_rpc::{ClusterCredentials, Role, Transport};
-use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk, SimulatedNetwork};
+use logmerge_runtime::simulated::{DiskImage, SimulatedDisk, SimulatedNetwork};
 use logmerge_runtime::{ByteSize, ClusterConfig, ClusterId, Disk, Environment, Settings};
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
@@ -146,7 +146,7 @@ impl Cluster {
     }
 
     pub fn erase_disk(&self, index: usize) {
-        self.disks[index].restore_snapshot(&DiskSnapshot::default());
+        self.disks[index].restore_image(&DiskImage::default());
     }
 
     /// Returns the sorted names of the server's files that start with `prefix`.

@@ -28,7 +28,7 @@ pub struct Prefix {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct HashChain {
     hashes: imbl::Vector<u64>,
-    /// The last padding that was not empty, so that a test can make snapshots large.
+    /// The last padding that was not empty, so that a test can make checkpoints large.
     pub padding: Bytes,
     /// The calls of `set_replay_rules` that this state includes.
     pub upgrade_count: u32,

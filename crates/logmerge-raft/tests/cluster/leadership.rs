@@ -224,14 +224,14 @@ async fn log_stays_bounded_while_a_follower_is_unreachable() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn large_snapshot_is_sent_in_chunks_and_rewritten_less_often() {
+async fn large_checkpoint_is_sent_in_chunks_and_rewritten_less_often() {
     let mut cluster = Cluster::start(3).await;
     let [leader, follower] = cluster.get_roles().await;
     let (_, leadership) = cluster.wait_for_leader().await;
     cluster.crash_server(follower).await;
     let state_bytes = 5 << 20;
     leadership.propose(Command::new(0, state_bytes)).await.unwrap();
-    // These entries are 30 times `LOG_SIZE`: enough to purge the log, but less than half of the snapshot.
+    // These entries are 30 times `LOG_SIZE`: enough to purge the log, but less than half of the checkpoint.
     for value in 0..4000 {
         leadership.propose(Command::new(value, 0)).await.unwrap();
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use logmerge_raft::Replica;
 use logmerge_runtime::Disk;
-use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::simulated::DiskImage;
 use logmerge_runtime::simulated::list_test_seeds;
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
@@ -48,7 +48,7 @@ struct FaultInjector {
     cluster: Cluster,
     random: SmallRng,
     /// Earlier contents of each disk, by server index.
-    old_disks: Vec<Vec<DiskSnapshot>>,
+    old_disks: Vec<Vec<DiskImage>>,
     /// The servers that have lost data and not caught up since. They are always a minority.
     damaged_servers: BTreeSet<usize>,
     load_stopped: CancellationToken,
@@ -86,7 +86,7 @@ impl FaultInjector {
         self.cluster.crash_server(index).await;
         let disk = &self.cluster.disks[index];
         if self.random.random_ratio(2, 3) {
-            disk.restore_snapshot(self.old_disks[index].choose(&mut self.random).unwrap());
+            disk.restore_image(self.old_disks[index].choose(&mut self.random).unwrap());
         } else if let Some(name) = self.cluster.list_files(index, "").choose(&mut self.random) {
             let length_bytes = disk.open_file(name).unwrap().get_length().unwrap();
             if length_bytes > 0 {
@@ -117,7 +117,7 @@ impl FaultInjector {
             2 => self.cluster.kill_server(index).await,
             3 => self.cluster.crash_all_servers().await,
             4..7 => self.damage_disk(index).await,
-            7..9 => self.old_disks[index].push(self.cluster.disks[index].take_snapshot()),
+            7..9 => self.old_disks[index].push(self.cluster.disks[index].take_image()),
             9..11 => self.cluster.network.isolate_host(&host),
             11 => self.cluster.network.partition_hosts(&host, &other_host),
             12 => self.cluster.network.partition_one_way(&host, &other_host),
@@ -145,7 +145,7 @@ async fn inject_faults(seed: u64) -> Prefix {
     let mut injector = FaultInjector {
         cluster: Cluster::format(server_count, seed),
         random: SmallRng::seed_from_u64(seed),
-        old_disks: vec![vec![DiskSnapshot::default()]; server_count],
+        old_disks: vec![vec![DiskImage::default()]; server_count],
         damaged_servers: BTreeSet::new(),
         load_stopped: CancellationToken::new(),
     };

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::simulated::DiskImage;
 use tokio::time::sleep;
 
 use crate::harness::{Cluster, get_host};
@@ -25,10 +25,10 @@ async fn full_restart_keeps_every_command() {
 async fn each_server_in_turn_returns_with_an_old_disk_then_an_empty_one() {
     let mut cluster = Cluster::start(3).await;
     for index in 0..3 {
-        for replacement in [cluster.disks[index].take_snapshot(), DiskSnapshot::default()] {
+        for replacement in [cluster.disks[index].take_image(), DiskImage::default()] {
             cluster.commit_batches(80).await;
             cluster.crash_server(index).await;
-            cluster.disks[index].restore_snapshot(&replacement);
+            cluster.disks[index].restore_image(&replacement);
             cluster.start_server(index).await;
             cluster.verify().await;
         }
@@ -65,9 +65,9 @@ async fn crash_acknowledging_servers(cluster: &mut Cluster) -> [usize; 3] {
 async fn old_or_empty_disk_does_not_elect_a_stale_server() {
     for is_empty in [false, true] {
         let mut cluster = Cluster::start(3).await;
-        let old_disks: Vec<_> = cluster.disks.iter().map(|disk| disk.take_snapshot()).collect();
+        let old_disks: Vec<_> = cluster.disks.iter().map(|disk| disk.take_image()).collect();
         let [leader, follower, _] = crash_acknowledging_servers(&mut cluster).await;
-        cluster.disks[follower].restore_snapshot(&old_disks[follower]);
+        cluster.disks[follower].restore_image(&old_disks[follower]);
         if is_empty {
             cluster.erase_disk(follower);
         }

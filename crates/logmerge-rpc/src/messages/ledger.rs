@@ -98,7 +98,7 @@ impl SegmentState {
     }
 }
 
-/// All blocks of one segment that were live in a snapshot, and that none of its trees referenced. No later tree references them.
+/// All blocks of one segment that were live in a held view, and that none of its trees referenced. No later tree references them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LeakedBlocks {
     pub segment_id: SegmentId,
@@ -107,10 +107,10 @@ pub struct LeakedBlocks {
     pub length_bytes: u64,
 }
 
-/// Part of the ledger, read from one snapshot and limited to the groups of one store.
+/// Part of the ledger, read from one version and limited to the groups of one store.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LedgerPage {
-    /// The number of ledger changes before this snapshot.
+    /// The number of ledger changes before this version.
     pub version: u64,
     /// The epoch of the cluster map that selected the segments.
     pub map_epoch: u64,

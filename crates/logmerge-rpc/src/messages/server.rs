@@ -7,10 +7,10 @@ use logmerge_format::{ClientId, FieldSince, KeyRange, ProjectId, StoreId, TreeId
 use serde::{Deserialize, Serialize};
 
 use super::{
-    ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, LeakedBlocks, LedgerChanges, LedgerPage,
-    LoadQuery, LoadReport, LoadSummary, LostNode, NodeReport, Project, ProjectRequest, RaftPosition,
-    RecoveryAssessment, ServedGeneration, ServerId, ServerProbe, ServerProbeAnswer, SnapshotRequest,
-    SnapshotResponse, StoreMembership, UpgradeStatus, WitnessRecord, WorkerRequest, WorkerResponse,
+    ClientStatus, ClusterMap, ClusterStatus, ContendedDirectory, HeldViewRequest, HeldViewResponse,
+    LeakedBlocks, LedgerChanges, LedgerPage, LoadQuery, LoadReport, LoadSummary, LostNode, NodeReport,
+    Project, ProjectRequest, RaftPosition, RecoveryAssessment, ServedGeneration, ServerId, ServerProbe,
+    ServerProbeAnswer, StoreMembership, UpgradeStatus, WitnessRecord, WorkerRequest, WorkerResponse,
 };
 use crate::Role;
 
@@ -68,8 +68,8 @@ pub enum ServerRequest {
     Finalize,
     /// Administrators. Stops the client's renewals and fences it when its lease has expired. Answered by `Done`.
     EvictClient(ClientId),
-    /// Administrators. The caller chooses `snapshot_id` at random. Answered by `Snapshot`.
-    Snapshot { snapshot_id: u64, request: SnapshotRequest },
+    /// Administrators. The caller chooses `view_id` at random. Answered by `HeldView`.
+    HeldView { view_id: u64, request: HeldViewRequest },
     /// Administrators. Any server answers it, by `RecoveryAssessment`. It changes nothing.
     AssessRecovery { lost_server_indexes: Vec<u32> },
     /// Administrators. Sent to every remaining server, and answered by `Done` once they have a quorum. Closing the
@@ -158,7 +158,7 @@ pub enum ServerResponse {
         generation_nonce: u64,
     },
     Status(Box<ClusterStatus>),
-    Snapshot(SnapshotResponse),
+    HeldView(HeldViewResponse),
     Clients(Vec<ClientStatus>),
     KeyRanges(Vec<KeyRange>),
     /// The most contended first.

@@ -27,9 +27,9 @@ pub enum ProjectRequest {
     Remove(ProjectId),
 }
 
-/// The usage table of a held snapshot.
+/// The usage table of a held view.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct SnapshotUsage {
+pub struct HeldViewUsage {
     pub entries: BTreeMap<QuotaId, Usage>,
     /// The usage of an absent user or group is unknown. Otherwise it is zero.
     pub has_overflowed: bool,

@@ -1,11 +1,11 @@
-//! Views: where the committed items of some lock ranges are, in one snapshot (I4).
+//! Views: where the committed items of some lock ranges are, in one applied state (I4).
 
 use logmerge_format::{InodeNumber, InodeRun, Item, ItemFilter, NameFingerprint, NodeRef, Sequence};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct View {
-    /// The Raft index of the snapshot.
+    /// The Raft index of the applied state.
     pub applied_index: u64,
     pub main_root: Option<NodeRef>,
     /// Roots of the log trees that the entries below refer to.

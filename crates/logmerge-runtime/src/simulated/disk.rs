@@ -1,4 +1,4 @@
-//! An in-memory disk. Files are sparse, and share unchanged pages with their snapshots.
+//! An in-memory disk. Files are sparse, and share unchanged pages with their images.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -107,7 +107,7 @@ impl FileContents {
 
 /// The durable contents of a disk. The default is an empty disk.
 #[derive(Clone, Default)]
-pub struct DiskSnapshot(BTreeMap<String, FileContents>);
+pub struct DiskImage(BTreeMap<String, FileContents>);
 
 struct DiskState {
     files: BTreeMap<String, Arc<Mutex<FileContents>>>,
@@ -173,20 +173,20 @@ impl SimulatedDisk {
     }
 
     /// Returns the synced contents.
-    pub fn take_snapshot(&self) -> DiskSnapshot {
+    pub fn take_image(&self) -> DiskImage {
         let copy_file = |(name, file): (&String, &Arc<Mutex<FileContents>>)| {
             let mut contents = file.lock().clone();
             contents.revert_unsynced_writes(|| true);
             (name.clone(), contents)
         };
-        DiskSnapshot(self.0.lock().files.iter().map(copy_file).collect())
+        DiskImage(self.0.lock().files.iter().map(copy_file).collect())
     }
 
     /// Closes the files and replaces all contents.
-    pub fn restore_snapshot(&self, snapshot: &DiskSnapshot) {
+    pub fn restore_image(&self, image: &DiskImage) {
         let mut state = self.0.lock();
         state.generation += 1;
-        state.files = snapshot
+        state.files = image
             .0
             .iter()
             .map(|(name, contents)| (name.clone(), Arc::new(Mutex::new(contents.clone()))))

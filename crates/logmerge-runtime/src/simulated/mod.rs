@@ -9,6 +9,6 @@ mod random;
 mod stream;
 
 pub use clock::{SimulatedClock, TimeSource};
-pub use disk::{DiskSnapshot, SimulatedDisk};
+pub use disk::{DiskImage, SimulatedDisk};
 pub use network::SimulatedNetwork;
 pub use random::{SeededRandom, list_test_seeds};

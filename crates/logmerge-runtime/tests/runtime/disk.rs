@@ -1,7 +1,7 @@
 use std::collections::BTreeSet;
 use std::io::ErrorKind;
 
-use logmerge_runtime::simulated::{DiskSnapshot, SeededRandom, SimulatedDisk};
+use logmerge_runtime::simulated::{DiskImage, SeededRandom, SimulatedDisk};
 use logmerge_runtime::{Disk, Random, SystemDisk};
 
 fn read_file(disk: &dyn Disk, name: &str) -> Vec<u8> {
@@ -73,18 +73,18 @@ fn power_loss_keeps_synced_sectors_and_tears_unsynced_writes() {
 }
 
 #[test]
-fn snapshot_restores_the_synced_contents() {
+fn image_restores_the_synced_contents() {
     let disk = SimulatedDisk::new(0);
     let file = disk.create_file("data").unwrap();
     file.write_all_at(b"old", 0).unwrap();
     file.sync_data().unwrap();
     file.write_all_at(b"unsynced", 0).unwrap();
-    let snapshot = disk.take_snapshot();
+    let image = disk.take_image();
     disk.corrupt_byte("data", 0).unwrap();
     assert_eq!(read_file(&disk, "data"), b"\x8ansynced");
-    disk.restore_snapshot(&DiskSnapshot::default());
+    disk.restore_image(&DiskImage::default());
     assert!(disk.list_files().unwrap().is_empty());
-    disk.restore_snapshot(&snapshot);
+    disk.restore_image(&image);
     assert_eq!(read_file(&disk, "data"), b"old");
 }
 

@@ -4,7 +4,7 @@
 //! a tree's reference shows that they are wrong. Until this pass ends, no store counts as caught up and no replica is released.
 //!
 //! References only move from log trees to the main tree, which is therefore walked last. Each step starts at the current
-//! root, so the pass holds no snapshot and survives merges.
+//! root, so the pass holds no view and survives merges.
 
 use std::sync::Arc;
 

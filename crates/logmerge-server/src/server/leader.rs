@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use super::client_load::LoadReports;
 use super::health::{LagDetector, StoreHealth};
-use super::snapshots::HeldSnapshots;
+use super::held_views::HeldViews;
 use super::store_probe::count_writable_groups;
 use super::upgrade::NodeReports;
 use super::{Node, Roster, Witnesses};
@@ -41,7 +41,7 @@ pub(super) struct Leader {
     pub store_health: Mutex<BTreeMap<StoreId, StoreHealth>>,
     /// By server index.
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,
-    pub held_snapshots: Mutex<HeldSnapshots>,
+    pub held_views: Mutex<HeldViews>,
     pub node_reports: Arc<Mutex<NodeReports>>,
     pub load_reports: Mutex<LoadReports>,
     pub start_time: Instant,
@@ -114,7 +114,7 @@ impl Leader {
             oldest_commit: Mutex::default(),
             store_health: Mutex::default(),
             server_lags: Mutex::default(),
-            held_snapshots: Mutex::default(),
+            held_views: Mutex::default(),
             node_reports: Arc::default(),
             load_reports: Mutex::default(),
             start_time: Instant::now(),

@@ -51,7 +51,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | Finalize
         | EvictClient(_)
         | EvictStoppedClient(_)
-        | Snapshot { .. }
+        | HeldView { .. }
         | AssessRecovery { .. }
         | Recover { .. }
         | SetStoreMembership { .. }
@@ -205,7 +205,7 @@ impl Leader {
                 if let Some(request_time) =
                     self.sessions.update_stored_bytes(self.compute_stored_bytes(&state))
                 {
-                    self.held_snapshots.lock().release_outdated_snapshots(&state, request_time);
+                    self.held_views.lock().release_outdated_views(&state, request_time);
                 }
                 ServerResponse::MapEpoch(self.leadership.read(|state| state.cluster_map().epoch))
             }
@@ -214,19 +214,19 @@ impl Leader {
                 check_store(&state, store_id)?;
                 let map = state.cluster_map();
                 let page = state.ledger.read_page(map, store_id, first_segment_id);
-                ServerResponse::LedgerPage(self.held_snapshots.lock().extend_page(page, map, store_id))
+                ServerResponse::LedgerPage(self.held_views.lock().extend_page(page, map, store_id))
             }
             ServerRequest::ReadLedgerChanges { store_id, after_version } => {
                 let state = self.read_confirmed_state().await?;
                 check_store(&state, store_id)?;
                 let changes = state.ledger.read_changes(state.cluster_map(), store_id, after_version);
                 ServerResponse::LedgerChanges(
-                    changes.and_then(|changes| self.held_snapshots.lock().extend_changes(changes, store_id)),
+                    changes.and_then(|changes| self.held_views.lock().extend_changes(changes, store_id)),
                 )
             }
-            ServerRequest::Snapshot { snapshot_id, request } => {
+            ServerRequest::HeldView { view_id, request } => {
                 self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
-                ServerResponse::Snapshot(self.handle_snapshot_request(snapshot_id, request).await?)
+                ServerResponse::HeldView(self.handle_held_view_request(view_id, request).await?)
             }
             ServerRequest::Worker(request) => {
                 ServerResponse::Worker(self.merge_scheduler.handle_request(request).await?)

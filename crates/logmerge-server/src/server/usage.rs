@@ -1,11 +1,11 @@
 //! Answers requests about projects, and recounts usage whenever the table needs it.
 //!
-//! A recount sums the inodes of a [held snapshot](super::snapshots) while commits continue. It is soft state:
+//! A recount sums the inodes of a [held view](super::held_views) while commits continue. It is soft state:
 //! the next leader starts it again.
 
 use logmerge_format::Version;
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{ProjectRequest, ServerError, ServerResponse, SnapshotRequest};
+use logmerge_rpc::messages::{HeldViewRequest, ProjectRequest, ServerError, ServerResponse};
 use logmerge_state::{ClusterState, Command, UsageCommand, UsageCorrection};
 use tokio::time::{Instant, sleep};
 
@@ -69,10 +69,10 @@ impl Leader {
     }
 
     async fn recount_usage(&self) -> Result<(), NotLeader> {
-        let (snapshot_id, start_time) = (self.transport.environment().random.generate_u64(), Instant::now());
+        let (view_id, start_time) = (self.transport.environment().random.generate_u64(), Instant::now());
         tracing::info!("counting usage");
-        let result = self.compute_correction(snapshot_id).await;
-        self.handle_snapshot_request(snapshot_id, SnapshotRequest::Release).await.ok();
+        let result = self.compute_correction(view_id).await;
+        self.handle_held_view_request(view_id, HeldViewRequest::Release).await.ok();
         match result {
             Ok(Some(correction)) => {
                 self.leadership.propose(Command::Usage(UsageCommand::Correct(correction))).await?;
@@ -87,22 +87,22 @@ impl Leader {
         Ok(())
     }
 
-    /// Returns `None` if the table was reset meanwhile, or the snapshot was lost at once.
-    async fn compute_correction(&self, snapshot_id: u64) -> Result<Option<UsageCorrection>, CountError> {
-        self.handle_snapshot_request(snapshot_id, SnapshotRequest::Create).await?;
-        let Some(state) = self.held_snapshots.lock().get_state(snapshot_id) else { return Ok(None) };
+    /// Returns `None` if the table was reset meanwhile, or the view was lost at once.
+    async fn compute_correction(&self, view_id: u64) -> Result<Option<UsageCorrection>, CountError> {
+        self.handle_held_view_request(view_id, HeldViewRequest::Create).await?;
+        let Some(state) = self.held_views.lock().get_state(view_id) else { return Ok(None) };
         let epoch = state.usage_epoch();
-        let hold_snapshot = async {
+        let hold_view = async {
             while self.leadership.read_async(ClusterState::usage_epoch).await == epoch {
-                // If the snapshot is lost, a read fails or the count is still right.
-                self.handle_snapshot_request(snapshot_id, SnapshotRequest::Renew).await.ok();
+                // If the view is lost, a read fails or the count is still right.
+                self.handle_held_view_request(view_id, HeldViewRequest::Renew).await.ok();
                 sleep(self.lease() / POLL_DIVISOR).await;
             }
         };
         let count = count_usage(&self.transport, self.leadership.generation_nonce(), &state);
         let totals = tokio::select! {
             biased;
-            () = hold_snapshot => return Ok(None),
+            () = hold_view => return Ok(None),
             result = count => result?,
         };
         let executor = self.transport.environment().executor;

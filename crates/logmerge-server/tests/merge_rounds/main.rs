@@ -165,11 +165,11 @@ async fn attempt_whose_blocks_were_lost_in_store_restarts_is_redone() {
     let mut fixture = Fixture::start_with_items(create_options()).await;
     fixture.start_round([5]).await;
     let stores = [0, 1, 2].map(NodeId::Store);
-    let snapshots = stores.map(|store| fixture.cluster.get_disk(store).take_snapshot());
+    let images = stores.map(|store| fixture.cluster.get_disk(store).take_image());
     let completion = fixture.execute_next_task().await;
-    for (store, snapshot) in stores.into_iter().zip(snapshots) {
+    for (store, image) in stores.into_iter().zip(images) {
         fixture.cluster.stop_node(store).await;
-        fixture.cluster.get_disk(store).restore_snapshot(&snapshot);
+        fixture.cluster.get_disk(store).restore_image(&image);
         fixture.cluster.start_node(store).await;
     }
     sleep(LEASE / 10).await;
@@ -414,14 +414,14 @@ async fn report_from_before_a_restore_is_obsolete_although_its_attempt_id_is_reu
     fixture.start_round([5]).await;
     let cluster = &fixture.cluster;
     let nodes = [[0, 1, 2].map(NodeId::Store), [0, 1, 2].map(NodeId::Server)].concat();
-    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_snapshot()));
+    let backup = Vec::from_iter(nodes.iter().map(|node| cluster.get_disk(*node).take_image()));
     cluster.set_merge_paused(false).await;
     let (Assignment { attempt_id, generation_nonce, .. }, result) = fixture.execute_next_task().await;
     for node in &nodes {
         cluster.stop_node(*node).await;
     }
     for (node, disk) in nodes.iter().zip(&backup) {
-        cluster.get_disk(*node).restore_snapshot(disk);
+        cluster.get_disk(*node).restore_image(disk);
         cluster.start_node(*node).await;
     }
     cluster.set_merge_paused(false).await;

@@ -18,7 +18,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use logmerge_rpc::messages::{ClusterStatus, StoreMembership};
-use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::simulated::DiskImage;
 use logmerge_testkit::{NodeId, Scheduler, TestCluster};
 use rand::prelude::*;
 use tokio::time::{sleep, timeout};
@@ -169,7 +169,7 @@ pub(crate) struct FaultInjector<'a> {
     /// Stopped or paused, or about to be.
     reserved_targets: RefCell<BTreeSet<Target>>,
     damaged_nodes: RefCell<BTreeSet<NodeId>>,
-    old_disks: RefCell<BTreeMap<NodeId, DiskSnapshot>>,
+    old_disks: RefCell<BTreeMap<NodeId, DiskImage>>,
     fault_counts: RefCell<BTreeMap<FaultKind, u64>>,
 }
 
@@ -209,9 +209,7 @@ impl<'a> FaultInjector<'a> {
                 .collect(),
             reserved_targets: RefCell::default(),
             damaged_nodes: RefCell::default(),
-            old_disks: RefCell::new(
-                nodes.map(|node| (node, cluster.get_disk(node).take_snapshot())).collect(),
-            ),
+            old_disks: RefCell::new(nodes.map(|node| (node, cluster.get_disk(node).take_image())).collect()),
             fault_counts: RefCell::default(),
         }
     }
@@ -296,7 +294,7 @@ impl<'a> FaultInjector<'a> {
         if let Target::Node(node) = choose_value(random, &self.targets)
             && !self.damaged_nodes.borrow().contains(&node)
         {
-            self.old_disks.borrow_mut().insert(node, self.cluster.get_disk(node).take_snapshot());
+            self.old_disks.borrow_mut().insert(node, self.cluster.get_disk(node).take_image());
         }
         match (kind, target) {
             (Isolation | IsolationWithClient | Partition | OneWayPartition | LostReplies, _) => {

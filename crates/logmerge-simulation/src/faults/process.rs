@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use logmerge_runtime::Disk;
-use logmerge_runtime::simulated::{DiskSnapshot, SimulatedDisk};
+use logmerge_runtime::simulated::{DiskImage, SimulatedDisk};
 use logmerge_testkit::NodeId;
 use rand::prelude::*;
 use tokio::time::sleep;
@@ -75,11 +75,10 @@ impl FaultInjector<'_> {
                 }
             }
             (FaultKind::OldDisk, Target::Node(node)) => {
-                self.restart_process(fault, |disk| disk.restore_snapshot(&self.old_disks.borrow()[&node]))
-                    .await;
+                self.restart_process(fault, |disk| disk.restore_image(&self.old_disks.borrow()[&node])).await;
             }
             (FaultKind::EmptyDisk, _) => {
-                self.restart_process(fault, |disk| disk.restore_snapshot(&DiskSnapshot::default())).await;
+                self.restart_process(fault, |disk| disk.restore_image(&DiskImage::default())).await;
             }
             _ => self.restart_process(fault, |_| {}).await,
         }

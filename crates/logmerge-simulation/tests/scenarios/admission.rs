@@ -5,7 +5,7 @@ use std::path::Path;
 
 use futures::future::join_all;
 use logmerge_format::{BlockId, BlockRef, SegmentId};
-use logmerge_rpc::messages::{ServerRequest, ServerResponse, SnapshotRequest, SnapshotResponse};
+use logmerge_rpc::messages::{HeldViewRequest, HeldViewResponse, ServerRequest, ServerResponse};
 use logmerge_runtime::replace_file;
 use logmerge_simulation::{LEASE, Simulation, connect_client, remove_contents};
 use logmerge_testkit::NodeId;
@@ -197,12 +197,12 @@ fn blocks_held_for_fsck_are_released_before_a_store_fills() {
     run_scenario(create_options_with_capacity(128), async |Simulation { cluster, .. }| {
         let client = connect_client(cluster).await;
         let first_bytes = fill_file_system(&client, "file", 1 << 20).await;
-        let send_request = |request| cluster.call_leader(ServerRequest::Snapshot { snapshot_id: 1, request });
-        send_request(SnapshotRequest::Create).await;
-        let hold_snapshot = async {
+        let send_request = |request| cluster.call_leader(ServerRequest::HeldView { view_id: 1, request });
+        send_request(HeldViewRequest::Create).await;
+        let hold_view = async {
             while !matches!(
-                send_request(SnapshotRequest::Renew).await,
-                ServerResponse::Snapshot(SnapshotResponse::Lost)
+                send_request(HeldViewRequest::Renew).await,
+                ServerResponse::HeldView(HeldViewResponse::Lost)
             ) {
                 sleep(LEASE / 5).await;
             }
@@ -211,7 +211,7 @@ fn blocks_held_for_fsck_are_released_before_a_store_fills() {
             remove_contents(&client, Path::new("/")).await.unwrap();
             fill_file_system(&client, "file", 1 << 20).await
         };
-        assert_eq!(tokio::join!(hold_snapshot, fill_again).1, first_bytes);
+        assert_eq!(tokio::join!(hold_view, fill_again).1, first_bytes);
         assert_no_write_refused(cluster);
     });
 }

@@ -3,7 +3,7 @@
 use logmerge_admin::AdminClient;
 use logmerge_format::SegmentId;
 use logmerge_runtime::Disk;
-use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::simulated::DiskImage;
 use logmerge_simulation::{LEASE, Simulation, assert_fsck_clean, connect_client};
 use logmerge_testkit::NodeId;
 use tokio::time::{sleep, timeout};
@@ -25,12 +25,12 @@ fn each_server_and_store_in_turn_returns_with_an_old_disk_then_an_empty_one() {
             file_count
         };
         for node in (0..3).map(NodeId::Server).chain(STORES) {
-            for snapshot in [cluster.get_disk(node).take_snapshot(), DiskSnapshot::default()] {
+            for image in [cluster.get_disk(node).take_image(), DiskImage::default()] {
                 add_files().await;
                 cluster.merge_and_wait().await;
                 add_files().await;
                 cluster.stop_node(node).await;
-                cluster.get_disk(node).restore_snapshot(&snapshot);
+                cluster.get_disk(node).restore_image(&image);
                 cluster.wait_for_status(|status| !status.healthy).await;
                 cluster.start_node(node).await;
                 let file_count = add_files().await;

@@ -262,7 +262,7 @@ fn fsck_of_several_trees_can_be_cancelled_during_any_read() {
         let mut duration = Duration::ZERO;
         while tokio::time::timeout(duration, assert_fsck_clean(cluster)).await.is_err() {
             duration += Duration::from_millis(3);
-            // The leader holds only a few snapshots, each for a lease.
+            // The leader holds only a few views, each for a lease.
             sleep(LEASE / 4).await;
         }
         assert!(duration > Duration::from_millis(20), "duration={duration:?}");

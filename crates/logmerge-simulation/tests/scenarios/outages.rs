@@ -117,18 +117,15 @@ fn replaced_witnesses_do_not_verify_servers_on_old_disks() {
         sleep(LEASE).await;
         let old_witnesses = &list_witnesses(cluster).await[..2];
         stop_nodes(cluster, old_witnesses, false).await;
-        let old_disks = servers.map(|node| cluster.get_disk(node).take_snapshot());
+        let old_disks = servers.map(|node| cluster.get_disk(node).take_image());
         commit_files(&client, 1..2, FILE_BYTES).await;
         client.close().await.unwrap();
 
         let other_stores =
             Vec::from_iter((0..7).map(NodeId::Store).filter(|node| !old_witnesses.contains(node)));
         stop_nodes(cluster, &[&servers[..], &other_stores].concat(), false).await;
-        let current_disks = servers.map(|node| cluster.get_disk(node).take_snapshot());
-        servers
-            .iter()
-            .zip(&old_disks)
-            .for_each(|(node, disk)| cluster.get_disk(*node).restore_snapshot(disk));
+        let current_disks = servers.map(|node| cluster.get_disk(node).take_image());
+        servers.iter().zip(&old_disks).for_each(|(node, disk)| cluster.get_disk(*node).restore_image(disk));
         start_nodes(cluster, &[&servers, old_witnesses].concat()).await;
         sleep(LEASE * 3).await;
         assert!(cluster.get_status().await.waiting_for_stores);
@@ -140,7 +137,7 @@ fn replaced_witnesses_do_not_verify_servers_on_old_disks() {
         servers
             .iter()
             .zip(&current_disks)
-            .for_each(|(node, disk)| cluster.get_disk(*node).restore_snapshot(disk));
+            .for_each(|(node, disk)| cluster.get_disk(*node).restore_image(disk));
         start_nodes(cluster, &servers).await;
         assert_files_intact(&connect_client(cluster).await, 0..2, FILE_BYTES).await;
     });
@@ -153,13 +150,13 @@ fn four_of_five_servers_serve_after_each_loss_of_the_quorum() {
         commit_files(&client, 0..1, FILE_BYTES).await;
         let missing_server = cluster.wait_for_leader().await;
         let servers = Vec::from_iter((0..5).map(NodeId::Server).filter(|node| *node != missing_server));
-        let old_disk = cluster.get_disk(servers[0]).take_snapshot();
+        let old_disk = cluster.get_disk(servers[0]).take_image();
         commit_files(&client, 1..2, FILE_BYTES).await;
         stop_nodes(cluster, &[missing_server], false).await;
         for (number, restart_count) in [(2, 4), (3, 2), (4, 3)] {
             stop_nodes(cluster, &servers[..restart_count], false).await;
             if number == 2 {
-                cluster.get_disk(servers[0]).restore_snapshot(&old_disk);
+                cluster.get_disk(servers[0]).restore_image(&old_disk);
             }
             start_nodes(cluster, &servers[..restart_count]).await;
             timeout(LEASE * 2, commit_files(&client, number..number + 1, FILE_BYTES)).await.expect("commit");
@@ -173,7 +170,7 @@ fn four_of_five_servers_serve_after_each_loss_of_the_quorum() {
 
         // With one disk empty, another could be old.
         stop_nodes(cluster, &servers, false).await;
-        cluster.get_disk(servers[0]).restore_snapshot(&Default::default());
+        cluster.get_disk(servers[0]).restore_image(&Default::default());
         start_nodes(cluster, &servers).await;
         sleep(LEASE * 5).await;
         assert_eq!(cluster.find_leader(), None);

@@ -173,7 +173,7 @@ impl ClusterState {
         }
     }
 
-    /// Whether this state has recorded its changes since a [`Self::take_changes`]. A state that was read from a snapshot has not.
+    /// Whether this state has recorded its changes since a [`Self::take_changes`]. A state that was read from a checkpoint has not.
     pub fn is_recording_changes(&self) -> bool {
         self.changes.0.is_some()
     }

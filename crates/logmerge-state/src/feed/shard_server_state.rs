@@ -29,7 +29,7 @@ struct TreeRoot {
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct ShardServerState {
-    /// `None` before the first snapshot.
+    /// `None` before the first checkpoint.
     host_id: Option<HostId>,
     applied_index: u64,
     shard_map: Arc<ShardMap>,
@@ -100,7 +100,7 @@ impl ShardServerState {
 
     /// A new shard needs no page if all its keys come from complete shards of this host.
     fn set_shard_map(&mut self, map: Arc<ShardMap>) {
-        let host_id = self.host_id.expect("a snapshot precedes every update");
+        let host_id = self.host_id.expect("a checkpoint precedes every update");
         let is_complete = |shard_id| self.shards.get(shard_id).is_some_and(|shard| shard.next_page.is_none());
         let shards = iter_hosted_shards(&map, host_id).map(|(shard_id, interval)| {
             let create_shard = || {

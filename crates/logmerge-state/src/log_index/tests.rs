@@ -11,7 +11,7 @@ use proptest::prelude::*;
 
 use super::view::SCANNED_NAMES_FACTOR;
 use super::*;
-use crate::tests::{build_root, copy_through_snapshot};
+use crate::tests::{build_root, copy_through_checkpoint};
 
 const MAX_VIEW_NAMES: usize = 4096;
 
@@ -37,7 +37,7 @@ impl Fixture {
             .into_iter()
             .map(|key| Item { key, sequence, value: value.clone() })
             .collect();
-        let summary = copy_through_snapshot(&CommitSummary::from_items(&items));
+        let summary = copy_through_checkpoint(&CommitSummary::from_items(&items));
         check_summary(&summary, u64::MAX).unwrap();
         self.index.insert_summary(TreeId(tree_id), sequence, &summary);
         // Views must be right before and after a compaction.
@@ -267,7 +267,7 @@ proptest! {
                 }
                 Step::Retire { tree_count } => fixture.retire_trees(last_retired_tree_id + tree_count),
                 Step::Sweep => { fixture.index.request_sweep_step(); fixture.index.run_compactions(); }
-                Step::Restore => fixture.index = copy_through_snapshot(&fixture.index),
+                Step::Restore => fixture.index = copy_through_checkpoint(&fixture.index),
                 Step::View(ranges) => fixture.check_view(&ranges),
             }
         }

@@ -3,7 +3,7 @@
 //! 1. In the **background** mode, a commit is only queued. A [job](IndexJob) adds the queued commits to a clone of the index,
 //!    compacts and sweeps that, and then replaces the index by it.
 //! 2. Readers add the queued rows that they need to a clone, so the mode changes no view, page or key range.
-//! 3. The mode is local to a replica, and a snapshot has no queue. The layout of the tables may differ between replicas.
+//! 3. The mode is local to a replica, and a checkpoint has no queue. The layout of the tables may differ between replicas.
 //! 4. If the queue outgrows its limit, the apply thread runs a job itself, and the other thread's is discarded.
 
 use std::borrow::Cow;
@@ -157,7 +157,7 @@ impl VoterIndex {
     }
 
     /// `job` has run. It gets the replaced tables, so that the caller can free them outside the lock. Has no effect if another
-    /// job has finished since it started, or if a snapshot has replaced this index.
+    /// job has finished since it started, or if a checkpoint has replaced this index.
     pub fn finish_job(&mut self, IndexJob(job): &mut IndexJob) {
         if self.is_background && self.job_count == job.job_count {
             job.tables.retire_trees(self.tables.last_retired_tree_id);

@@ -36,11 +36,11 @@ fn create_state() -> (ClusterState, Box<CommitRecord>) {
     (state, next_record)
 }
 
-/// Applies `record` twice, with a snapshot restore in between.
+/// Applies `record` twice, with a checkpoint restore in between.
 fn assert_deduplicated(state: &mut ClusterState, record: Box<CommitRecord>, expected: Output) {
     assert_eq!(commit_record(state, record.clone()), expected);
     let contents = state.encode_contents();
-    *state = copy_through_snapshot(state);
+    *state = copy_through_checkpoint(state);
     assert_eq!(commit_record(state, record), expected);
     assert_eq!(state.encode_contents(), contents);
 }
@@ -184,7 +184,7 @@ fn fence_record_shows_an_eviction_before_or_after_the_fence_and_a_client_without
     for steps in evictions.into_iter().flat_map(|evict| [[evict, fence], [fence, evict]]) {
         let (mut state, _) = create_state();
         steps.iter().for_each(|step| step(&mut state));
-        let record = copy_through_snapshot(&state).get_fence_record(CLIENT);
+        let record = copy_through_checkpoint(&state).get_fence_record(CLIENT);
         assert_eq!(record, FenceRecord::Evicted { last_applied_transaction: 1, last_intent_number: 0 });
 
         let command = Command::RegisterClient { name: String::new(), lease: Default::default() };
@@ -211,7 +211,7 @@ fn logged_cut_limit_decides_a_replay_and_the_digest_detects_another_outcome() {
             cut_limit: CutLimit::Bytes(limit_bytes),
             ..state.limits
         }));
-        let mut state = copy_through_snapshot(&state);
+        let mut state = copy_through_checkpoint(&state);
         let output = state.apply_next_command(commit.clone());
         let Output::Digest(digest) = state.apply_next_command(Command::RecordDigest) else {
             panic!("no digest")

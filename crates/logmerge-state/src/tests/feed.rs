@@ -99,7 +99,7 @@ impl Model {
             None => *running_job = state.start_index_job(),
         }
         if self.random.random_bool(0.05) {
-            *state = copy_through_snapshot(state);
+            *state = copy_through_checkpoint(state);
         }
     }
 
@@ -171,21 +171,22 @@ impl Model {
     fn run_step(&mut self) {
         match self.random.random_range(0..100) {
             0 => {
-                self.part = copy_through_snapshot(&ShardServerState::from_voter_state(&self.voter, HOST_ID));
+                self.part =
+                    copy_through_checkpoint(&ShardServerState::from_voter_state(&self.voter, HOST_ID));
                 self.unsent_changes.clear();
             }
             1..20 => self.apply_entry(),
             20..35 if !self.unsent_changes.is_empty() => {
                 let entry_count = self.random.random_range(1..=self.unsent_changes.len());
                 let (indexes, entries): (Vec<_>, Vec<_>) = self.unsent_changes.drain(..entry_count).unzip();
-                let update = copy_through_snapshot(&self.filter.build_update(&entries));
+                let update = copy_through_checkpoint(&self.filter.build_update(&entries));
                 self.part.apply_update(indexes[entry_count - 1], update);
             }
             35..65 => {
                 // Any voter may answer, even one that lags.
                 let state = self.page_sources.iter().choose(&mut self.random).unwrap();
                 let page = self.part.get_page_request().and_then(|request| state.read_index_page(request));
-                self.pages.extend(page.as_ref().map(copy_through_snapshot));
+                self.pages.extend(page.as_ref().map(copy_through_checkpoint));
             }
             65..69 => self.run_indexer_step(),
             69..97 if !self.pages.is_empty() => {

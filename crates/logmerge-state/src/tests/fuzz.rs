@@ -1,6 +1,6 @@
 //! Applies a valid log with mutated, repeated, omitted and reordered commands.
 //!
-//! Snapshots are taken of the resulting states. A snapshot's own bytes are not mutated here: checksums reject such a file before
+//! Checkpoints are taken of the resulting states. A checkpoint's own bytes are not mutated here: checksums reject such a file before
 //! it is decoded.
 
 use logmerge_format::{AttemptId, Key};
@@ -140,7 +140,7 @@ fn create_valid_log() -> Vec<(ClusterState, Vec<u8>)> {
         let is_commit_refused =
             matches!(output, Output::Committed(CommitOutcome::StaleEpoch | CommitOutcome::TreeFinalized));
         assert!(!is_refusal(&output) && !is_commit_refused, "command={command:?}, output={output:?}");
-        (previous_state, encode_snapshot(&command))
+        (previous_state, encode_checkpoint(&command))
     };
     STEPS.iter().map(apply_step).collect()
 }
@@ -160,7 +160,7 @@ fn read_state(state: &ClusterState) {
 }
 
 #[test]
-fn mutated_log_applies_without_a_panic_and_equally_after_a_snapshot() {
+fn mutated_log_applies_without_a_panic_and_equally_after_a_checkpoint() {
     let log = create_valid_log();
     run_cases(4_000, |random| {
         let first_index = random.random_range(0..log.len());
@@ -180,7 +180,7 @@ fn mutated_log_applies_without_a_panic_and_equally_after_a_snapshot() {
             commands.splice(index..end_index, [log.choose(random).unwrap().1.clone()]);
         }
 
-        let (mut restored, mut has_refusal) = (copy_through_snapshot(&state), false);
+        let (mut restored, mut has_refusal) = (copy_through_checkpoint(&state), false);
         for bytes in commands {
             let command: Command = postcard::from_bytes(&bytes).unwrap();
             let previous_state = state.clone();
@@ -194,7 +194,7 @@ fn mutated_log_applies_without_a_panic_and_equally_after_a_snapshot() {
             }
             match random.random_range(0..100) {
                 0 => [&mut state, &mut restored].into_iter().for_each(|state| state.apply_rollback(1 << 50)),
-                1..10 => restored = copy_through_snapshot(&restored),
+                1..10 => restored = copy_through_checkpoint(&restored),
                 _ => {}
             }
             read_state(&restored);

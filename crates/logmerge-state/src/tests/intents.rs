@@ -71,7 +71,7 @@ fn repeated_fence_publishes_once_and_only_the_leader_frees_its_segments() {
     for command in [fence.clone(), fence, close] {
         let expected = FenceRecord::Expired { last_applied_transaction: 1, last_intent_number: 5 };
         assert_eq!(apply_intent_command(&mut state, command), Output::Fenced(expected));
-        state = copy_through_snapshot(&state);
+        state = copy_through_checkpoint(&state);
     }
     assert_eq!(
         (state.commit_count(), state.ledger.get_writer(segment_id)),

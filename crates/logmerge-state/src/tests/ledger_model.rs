@@ -202,7 +202,7 @@ fn ledger_matches_the_model_and_a_restored_replica_stays_identical() {
             if random.random_bool(0.1) {
                 model.follow_changes(&state);
                 assert_eq!(replica.encode_contents(), state.encode_contents());
-                replica = copy_through_snapshot(&replica);
+                replica = copy_through_checkpoint(&replica);
             }
         }
         seen_cases.extend(model.seen_cases);

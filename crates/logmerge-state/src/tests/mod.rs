@@ -20,12 +20,12 @@ use super::*;
 /// The length of every block in these tests.
 const BLOCK_BYTES: u32 = 100;
 
-fn encode_snapshot(value: &impl Serialize) -> Vec<u8> {
+fn encode_checkpoint(value: &impl Serialize) -> Vec<u8> {
     postcard::to_vec(value).unwrap()
 }
 
-pub fn copy_through_snapshot<T: Serialize + DeserializeOwned>(value: &T) -> T {
-    postcard::from_bytes_exact(&encode_snapshot(value)).unwrap()
+pub fn copy_through_checkpoint<T: Serialize + DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes_exact(&encode_checkpoint(value)).unwrap()
 }
 
 fn build_block(segment_id: SegmentId, block_index: u32) -> BlockRef {
@@ -64,7 +64,7 @@ impl ClusterState {
     }
 
     fn apply_next_command(&mut self, command: Command) -> Output {
-        let output = self.apply(self.applied_index + 1, copy_through_snapshot(&command));
+        let output = self.apply(self.applied_index + 1, copy_through_checkpoint(&command));
         while let Some(change) = self.plan_deferred_change() {
             change(self);
         }
@@ -111,12 +111,12 @@ impl ClusterState {
 
     /// Encodes everything but `applied_index` and the digests, which a refused command changes too.
     fn encode_contents(&self) -> Vec<u8> {
-        encode_snapshot(&Self { applied_index: 0, digests: Default::default(), ..self.clone() })
+        encode_checkpoint(&Self { applied_index: 0, digests: Default::default(), ..self.clone() })
     }
 }
 
 #[test]
-fn mutated_commands_and_snapshots_decode_without_a_panic_or_large_allocation() {
+fn mutated_commands_and_checkpoints_decode_without_a_panic_or_large_allocation() {
     logmerge_fuzz::fuzz_message::<Command>();
     logmerge_fuzz::fuzz_message::<ClusterState>();
 }

@@ -41,7 +41,7 @@ fn correction_keeps_later_deltas_and_applies_once_in_its_epoch() {
     for _ in 0..2 {
         state.apply_usage_command(correction.clone()).unwrap();
     }
-    let totals = Vec::from_iter(copy_through_snapshot(&state).get_usage_totals().unwrap().iter());
+    let totals = Vec::from_iter(copy_through_checkpoint(&state).get_usage_totals().unwrap().iter());
     assert_eq!(totals, [(QuotaId::User(0), FILE), (QuotaId::User(1), FILE)]);
 }
 

@@ -5,7 +5,7 @@
 //! In between, the store polls changes.
 //!
 //! An answer may come from a deposed leader. That is safe:
-//! - A block that is dead in an old snapshot is dead for good (I7).
+//! - A block that is dead in an old version of the ledger is dead for good (I7).
 //! - A page also omits segments that its map does not place on this store, and a newer map may place them here. So
 //!   omitted segments are dropped only while the store has seen no epoch above the page's, in a map or on a write.
 //!   A write raises that epoch before it consults the index, and the drop tests it under the index lock.

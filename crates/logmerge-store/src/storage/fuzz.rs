@@ -68,9 +68,9 @@ fn mutated_data_directory_is_refused_or_serves_only_intact_blocks() {
     let (storage, blocks) = (open_storage().unwrap(), (0..12).map(create_block).collect::<Vec<_>>());
     runtime.block_on(storage.write_blocks(blocks.clone())).unwrap();
     storage.file.file.sync_data().unwrap();
-    let (snapshot, geometry) = (disk.take_snapshot(), storage.file.geometry);
+    let (image, geometry) = (disk.take_image(), storage.file.geometry);
     run_cases(2_000, |random| {
-        disk.restore_snapshot(&snapshot);
+        disk.restore_image(&image);
         mutate_disk(random, &disk, &ZoneFile { file: disk.open_file(BLOCK_FILE_NAME).unwrap(), geometry })
             .unwrap();
         let Ok(storage) = limit_allocations(MIN_FILE_BYTES as usize, open_storage) else { return false };

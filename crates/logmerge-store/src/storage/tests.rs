@@ -304,7 +304,7 @@ async fn start_fails_if_most_of_a_zone_is_unreadable() {
 /// Returns the header of zone 0 as it would be after the loss of every unsynced write.
 fn read_durable_header(disk: &SimulatedDisk, geometry: layout::Geometry) -> Option<ZoneHeader> {
     let copy = SimulatedDisk::new(0);
-    copy.restore_snapshot(&disk.take_snapshot());
+    copy.restore_image(&disk.take_image());
     layout::ZoneFile { file: copy.open_file(BLOCK_FILE_NAME).unwrap(), geometry }.read_header(0).unwrap()
 }
 

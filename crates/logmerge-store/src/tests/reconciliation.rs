@@ -1,4 +1,4 @@
-use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_runtime::simulated::DiskImage;
 use logmerge_runtime::{Disk, Settings};
 use tokio::time::sleep;
 use zerocopy::IntoBytes;
@@ -11,13 +11,13 @@ async fn store_with_an_old_or_empty_disk_catches_up_on_writes_and_frees() {
         let mut cluster = Cluster::start(Settings::default()).await;
         let mut blocks = cluster.publish_segments(3).await;
         cluster.wait_until_reconciled().await;
-        let snapshot = if is_empty { DiskSnapshot::default() } else { cluster.disks[0].take_snapshot() };
+        let image = if is_empty { DiskImage::default() } else { cluster.disks[0].take_image() };
         blocks.extend(cluster.publish_segments(4).await);
         let (freed_blocks, live_blocks) = blocks.split_at(150);
         cluster.lock_leader().free_blocks(freed_blocks);
 
         cluster.stop_store(0).await;
-        cluster.disks[0].restore_snapshot(&snapshot);
+        cluster.disks[0].restore_image(&image);
         cluster.start_store(0).await;
         cluster.wait_until_reconciled().await;
         assert_eq!(cluster.get_used_bytes(0), sum_footprints(live_blocks));
@@ -144,10 +144,8 @@ async fn store_fetches_from_the_next_peer_if_a_disk_hangs() {
 #[tokio::test(start_paused = true)]
 async fn store_copies_no_block_for_which_its_peers_have_different_contents() {
     let mut cluster = Cluster::start(Settings::default()).await;
-    let backup = (
-        cluster.lock_leader().clone(),
-        Vec::from_iter(cluster.disks.iter().map(|disk| disk.take_snapshot())),
-    );
+    let backup =
+        (cluster.lock_leader().clone(), Vec::from_iter(cluster.disks.iter().map(|disk| disk.take_image())));
     let mut abandoned_writer = cluster.create_writer();
     for _ in 0..3 {
         write_blocks(&mut abandoned_writer, 100, 900).await;
@@ -160,7 +158,7 @@ async fn store_copies_no_block_for_which_its_peers_have_different_contents() {
     }
     *cluster.lock_leader() = backup.0;
     for store_index in 0..2 {
-        cluster.disks[store_index as usize].restore_snapshot(&backup.1[store_index as usize]);
+        cluster.disks[store_index as usize].restore_image(&backup.1[store_index as usize]);
         cluster.start_store(store_index).await;
     }
     cluster.wait_until_reconciled().await;
@@ -170,7 +168,7 @@ async fn store_copies_no_block_for_which_its_peers_have_different_contents() {
 
     let empty_store = async |cluster: &mut Cluster, store_index: u32| {
         cluster.stop_store(store_index).await;
-        cluster.disks[store_index as usize].restore_snapshot(&DiskSnapshot::default());
+        cluster.disks[store_index as usize].restore_image(&DiskImage::default());
         cluster.start_store(store_index).await;
     };
     empty_store(&mut cluster, 0).await;

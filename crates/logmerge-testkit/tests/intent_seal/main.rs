@@ -10,8 +10,8 @@ use logmerge_format::{BlockId, BlockRef, SegmentId, StoreId};
 use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{
-    ClientIntentMessage, ClientMessage, IntentRecord, IntentSegment, MAX_OPEN_INTENT_SEGMENTS, ServerMessage,
-    ServerRequest, SnapshotRequest, StoreMembership,
+    ClientIntentMessage, ClientMessage, HeldViewRequest, IntentRecord, IntentSegment,
+    MAX_OPEN_INTENT_SEGMENTS, ServerMessage, ServerRequest, StoreMembership,
 };
 use logmerge_runtime::simulated::SimulatedDisk;
 use logmerge_runtime::{ByteSize, Settings};
@@ -50,7 +50,7 @@ async fn fence_writer(cluster: &TestCluster, writer: &Writer) {
 
 async fn replace_disk(cluster: &TestCluster, node: NodeId) {
     cluster.stop_node(node).await;
-    cluster.get_disk(node).restore_snapshot(&SimulatedDisk::new(0).take_snapshot());
+    cluster.get_disk(node).restore_image(&SimulatedDisk::new(0).take_image());
     cluster.start_node(node).await;
     sleep(LEASE / 10).await;
 }
@@ -148,13 +148,13 @@ async fn seal_survives_a_bad_disk_that_answers_first_beside_a_stopped_store() {
     for fault in [DiskFault::Empty, DiskFault::Old, DiskFault::Corrupt] {
         for has_third_store_restarted in [false, true] {
             let (cluster, writer, segment) = start_with_records(ClusterOptions::default()).await;
-            let old_disk = cluster.get_disk(STORES[0]).take_snapshot();
+            let old_disk = cluster.get_disk(STORES[0]).take_image();
             writer.append_number(&segment, 3).await.unwrap();
             match fault {
                 DiskFault::Empty => replace_disk(&cluster, STORES[0]).await,
                 DiskFault::Old => {
                     cluster.stop_node(STORES[0]).await;
-                    cluster.get_disk(STORES[0]).restore_snapshot(&old_disk);
+                    cluster.get_disk(STORES[0]).restore_image(&old_disk);
                     cluster.start_node(STORES[0]).await;
                 }
                 DiskFault::Corrupt => assert!(cluster.corrupt_blocks(0, create_value(3).as_bytes())),
@@ -196,7 +196,7 @@ async fn seal_without_two_stores_needs_a_third_that_has_kept_running() {
                 problems.iter().any(|problem| problem.contains("too few stores have sealed")),
                 "{problems:?}"
             );
-            cluster.get_disk(stores[0]).restore_snapshot(&SimulatedDisk::new(0).take_snapshot());
+            cluster.get_disk(stores[0]).restore_image(&SimulatedDisk::new(0).take_image());
             cluster.start_node(stores[0]).await;
         }
         fence_writer(&cluster, &writer).await;
@@ -298,11 +298,11 @@ async fn drained_stores_keep_the_records_until_the_publication() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn snapshot_waits_until_no_segment_is_open() {
+async fn view_waits_until_no_segment_is_open() {
     let (cluster, silent_writer, _) = start_with_records(ClusterOptions::default()).await;
     let mut writer = Writer::connect(&cluster).await;
     writer.open_segment().await;
-    let request = ServerRequest::Snapshot { snapshot_id: 1, request: SnapshotRequest::Create };
+    let request = ServerRequest::HeldView { view_id: 1, request: HeldViewRequest::Create };
     let close_segments = async {
         let end_id = writer.receive_revocation().await;
         assert_eq!(writer.try_open_segment().await, None);

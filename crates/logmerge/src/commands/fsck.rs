@@ -12,7 +12,7 @@ use crate::options::GlobalOptions;
 use crate::process::{print_json, print_line};
 
 const EXAMPLES: &str =
-    "Checks one snapshot while the cluster serves, and changes nothing. Exits 0 only if it is clean.
+    "Checks one view while the cluster serves, and changes nothing. Exits 0 only if it is clean.
 
 Examples:
   logmerge fsck

@@ -41,7 +41,7 @@ pub fn restore_old_copy(directory: &Path) -> io::Result<()> {
     )?)
 }
 
-/// Changes some bytes of the blocks or the Raft log, and sometimes of the snapshot. Zeros may be unused space, and
+/// Changes some bytes of the blocks or the Raft log, and sometimes of the checkpoint. Zeros may be unused space, and
 /// are skipped.
 pub fn corrupt_files(directory: &Path, random: &mut SmallRng) -> io::Result<()> {
     const ATTEMPTS_PER_CHANGE: u32 = 1000;

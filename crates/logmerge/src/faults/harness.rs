@@ -30,7 +30,7 @@ use crate::mount_table::is_mounted;
 use crate::options::SettingOverrides;
 use crate::process::print_line;
 
-/// Small limits, so that a light load reaches deep trees, evictions, snapshots, scrubs and the backlog limits.
+/// Small limits, so that a light load reaches deep trees, evictions, checkpoints, scrubs and the backlog limits.
 const DEFAULT_SETTINGS: &str = "lease=1500ms commit_interval=500ms merge_interval=500ms log_node_size=1KiB \
     main_leaf_size=2KiB main_parent_size=1KiB merge_task_size=16KiB merge_window_size=64KiB item_cache_size=256KiB \
     block_cache_size=2MiB lock_cache_ranges=256 backlog_soft_trees=12 backlog_hard_trees=24 raft_log_size=256KiB \

@@ -34,7 +34,7 @@ pub enum FaultKind {
     ClockJump,
     /// Writes to a data directory fail with ENOSPC
     FullDisk,
-    /// Bytes of blocks, Raft entries or snapshots change
+    /// Bytes of blocks, Raft entries or checkpoints change
     Corruption,
     /// A node restarts on an earlier copy of its data directory
     OldDisk,

@@ -1,6 +1,6 @@
 //! The data directories of clusters of the released format versions, which every later version must open.
 //!
-//! Each `format-N` archive has a main tree, finalized trees and the active trees of killed mounts, a Raft snapshot with later
+//! Each `format-N` archive has a main tree, finalized trees and the active trees of killed mounts, a Raft checkpoint with later
 //! log entries, and a listing of the files. It has no credentials. That of version 2 also has ACLs, and the receipts of
 //! forwarded appends.
 //!

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Role;
-use logmerge_rpc::messages::{ServerRequest, ServerResponse, SnapshotRequest, SnapshotResponse};
-use logmerge_runtime::simulated::DiskSnapshot;
+use logmerge_rpc::messages::{HeldViewRequest, HeldViewResponse, ServerRequest, ServerResponse};
+use logmerge_runtime::simulated::DiskImage;
 use logmerge_runtime::{ByteSize, Settings};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::sleep;
@@ -47,9 +47,9 @@ async fn run_check(cluster: &TestCluster) -> FsckReport {
     check_cluster(cluster.create_transport("fsck", Role::Admin), &options, &|_| {}).await.unwrap()
 }
 
-async fn send_snapshot_request(cluster: &TestCluster, request: SnapshotRequest) -> SnapshotResponse {
-    match cluster.call_leader(ServerRequest::Snapshot { snapshot_id: 1, request }).await {
-        ServerResponse::Snapshot(response) => response,
+async fn send_view_request(cluster: &TestCluster, request: HeldViewRequest) -> HeldViewResponse {
+    match cluster.call_leader(ServerRequest::HeldView { view_id: 1, request }).await {
+        ServerResponse::HeldView(response) => response,
         response => panic!("unexpected response {response:?}"),
     }
 }
@@ -61,12 +61,12 @@ async fn assert_stores_hold_only_live_blocks(cluster: &TestCluster) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn check_is_clean_while_every_block_of_its_snapshot_is_freed() {
+async fn check_is_clean_while_every_block_of_its_view_is_freed() {
     let (cluster, file_system) = start_cluster().await;
     write_files(&file_system, 1000).await;
     cluster.merge_and_wait().await;
     write_files(&file_system, 100).await;
-    // The check takes its snapshot, but reads no block until every file has been replaced and merged.
+    // The check takes its view, but reads no block until every file has been replaced and merged.
     for store_index in 0..3 {
         cluster.network().partition_hosts("fsck", &NodeId::Store(store_index).to_host());
     }
@@ -83,14 +83,14 @@ async fn check_is_clean_while_every_block_of_its_snapshot_is_freed() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn check_restarts_with_a_new_snapshot_after_a_failover() {
+async fn check_restarts_with_a_new_view_after_a_failover() {
     let (cluster, file_system) = start_cluster().await;
     write_files(&file_system, 1000).await;
     cluster.merge_and_wait().await;
     cluster.network().set_latency(Duration::from_millis(10)..=Duration::from_millis(20));
     let fail_over = async {
         sleep(Duration::from_secs(1)).await;
-        file_system.write("after-first-snapshot", "").await.unwrap();
+        file_system.write("after-first-view", "").await.unwrap();
         file_system.commit().await.unwrap();
         cluster.stop_node(cluster.wait_for_leader().await).await;
     };
@@ -100,12 +100,12 @@ async fn check_restarts_with_a_new_snapshot_after_a_failover() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn snapshot_ends_when_it_expires_or_a_store_needs_the_space() {
+async fn view_ends_when_it_expires_or_a_store_needs_the_space() {
     let (cluster, file_system) = start_cluster().await;
     let contents = vec![1; 54 << 20];
     let hold_deleted_file = async || {
         file_system.commit().await.unwrap();
-        send_snapshot_request(&cluster, SnapshotRequest::Create).await;
+        send_view_request(&cluster, HeldViewRequest::Create).await;
         file_system.remove_file("large").await.unwrap();
         file_system.commit().await.unwrap();
         cluster.merge_and_wait().await;
@@ -116,7 +116,7 @@ async fn snapshot_ends_when_it_expires_or_a_store_needs_the_space() {
     file_system.write("large", &contents[..48 << 20]).await.unwrap();
     file_system.commit().await.unwrap();
     sleep(Duration::from_secs(1)).await;
-    assert!(matches!(send_snapshot_request(&cluster, SnapshotRequest::Renew).await, SnapshotResponse::Lost));
+    assert!(matches!(send_view_request(&cluster, HeldViewRequest::Renew).await, HeldViewResponse::Lost));
 
     file_system.write("large", &contents).await.unwrap();
     hold_deleted_file().await;
@@ -133,7 +133,7 @@ async fn unreachable_store_and_missing_replicas_are_found() {
     cluster.stop_node(store).await;
     assert_problem_kinds("stopped", &run_check(&cluster).await, &[ProblemKind::UnreachableStore]);
 
-    cluster.get_disk(store).restore_snapshot(&DiskSnapshot::default());
+    cluster.get_disk(store).restore_image(&DiskImage::default());
     for peer in [NodeId::Store(1), NodeId::Store(2)] {
         cluster.network().partition_hosts(&store.to_host(), &peer.to_host());
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use libc::{DT_DIR, DT_LNK, DT_REG};
 use logmerge_btree::{LeafBuilder, build_root};
 use logmerge_format::*;
-use logmerge_rpc::messages::{SegmentKind, SegmentState, SnapshotRoots};
+use logmerge_rpc::messages::{HeldViewRoots, SegmentKind, SegmentState};
 use parking_lot::Mutex;
 
 use crate::fsck::scan::Checker;
@@ -184,7 +184,7 @@ impl Items {
 #[derive(Default)]
 pub struct Image {
     pub store: SegmentStore,
-    pub roots: SnapshotRoots,
+    pub roots: HeldViewRoots,
 }
 
 impl Image {

@@ -38,8 +38,8 @@ pub(super) struct Intents {
     blocks: BlockClient,
     /// The stores that are down or cannot write. `None` before the first tick.
     excluded_stores: Mutex<Option<BTreeSet<StoreId>>>,
-    /// The snapshots that wait for all segments to close.
-    waiting_snapshot_count: AtomicUsize,
+    /// The views that wait for all segments to close.
+    waiting_view_count: AtomicUsize,
     seal_permits: Semaphore,
     /// Of the last attempt of each unfinished seal.
     seal_errors: Mutex<BTreeMap<ClientId, String>>,
@@ -53,7 +53,7 @@ impl Intents {
         Self {
             blocks,
             excluded_stores: Mutex::default(),
-            waiting_snapshot_count: AtomicUsize::new(0),
+            waiting_view_count: AtomicUsize::new(0),
             seal_permits: Semaphore::new(MAX_CONCURRENT_SEALS),
             seal_errors: Mutex::default(),
             sealed_records: (transport.environment().metrics).register_metric(
@@ -63,8 +63,8 @@ impl Intents {
         }
     }
 
-    fn has_waiting_snapshot(&self) -> bool {
-        self.waiting_snapshot_count.load(Ordering::SeqCst) > 0
+    fn has_waiting_view(&self) -> bool {
+        self.waiting_view_count.load(Ordering::SeqCst) > 0
     }
 }
 
@@ -85,7 +85,7 @@ impl Context {
             compute_reserved_bytes(state) + MAX_INTENT_SEGMENT_BYTES as u64
                 <= read_load(state).get_available_bytes(CreditKind::Items) / AVAILABLE_SPACE_DIVISOR
         });
-        let may_open = has_space.await && !self.intents.has_waiting_snapshot();
+        let may_open = has_space.await && !self.intents.has_waiting_view();
         let excluded_stores = self.intents.excluded_stores.lock().clone().filter(|_| may_open);
         let mut segment = None;
         if let Some(excluded_stores) = excluded_stores {
@@ -108,7 +108,7 @@ impl Context {
         let is_short_of_space = compute_reserved_bytes(state) > available_bytes;
         let mut revocations = BTreeMap::<ClientId, (SegmentId, bool)>::new();
         for (client_id, segment) in state.iterate_intent_segments() {
-            let is_awaited = self.intents.has_waiting_snapshot() || state.is_intent_segment_stale(segment);
+            let is_awaited = self.intents.has_waiting_view() || state.is_intent_segment_stale(segment);
             if is_awaited || is_short_of_space || segment.stores.iter().any(|id| excluded_stores.contains(id))
             {
                 let revocation = revocations.entry(client_id).or_default();
@@ -200,7 +200,7 @@ impl SessionService {
         if let Some(output) = try_read() {
             return output;
         }
-        let count = &self.context.intents.waiting_snapshot_count;
+        let count = &self.context.intents.waiting_view_count;
         count.fetch_add(1, Ordering::SeqCst);
         let _decrement = scopeguard::guard((), |()| _ = count.fetch_sub(1, Ordering::SeqCst));
         loop {

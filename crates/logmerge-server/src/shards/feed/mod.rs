@@ -2,7 +2,7 @@
 //!
 //! 1. A source sends only what it has applied, in order. A subscriber therefore follows the one history whichever sources it
 //!    uses, and takes no part in elections, quorums or the restart rule.
-//! 2. Nothing waits for a subscriber. One that falls behind the source's recent changes gets a snapshot without rows, and loads
+//! 2. Nothing waits for a subscriber. One that falls behind the source's recent changes gets a checkpoint without rows, and loads
 //!    those from the leader.
 
 mod recent_changes;
@@ -21,7 +21,7 @@ pub(crate) use self::subscriber::FeedSubscriber;
 #[derive(Serialize, Deserialize)]
 struct Subscription {
     host_id: HostId,
-    /// `None` asks for a snapshot.
+    /// `None` asks for a checkpoint.
     last_entry: Option<AppliedEntry>,
 }
 
@@ -33,5 +33,5 @@ enum FeedMessage {
         position: RaftPosition,
         update: FeedUpdate,
     },
-    Snapshot(AppliedEntry, Box<ShardServerState>),
+    Checkpoint(AppliedEntry, Box<ShardServerState>),
 }

@@ -61,7 +61,7 @@ impl RecentChanges {
         Self { window: watch::Sender::default(), limit_bytes, min_age }
     }
 
-    /// Takes the changes of `state`, which has just applied `entry` or been replaced by a snapshot.
+    /// Takes the changes of `state`, which has just applied `entry` or been replaced by a checkpoint.
     pub fn record_entry(&self, state: &mut ClusterState, entry: AppliedEntry) {
         let last_entry = self.window.borrow().get_last_entry();
         if !state.is_recording_changes() || entry.generation_nonce != last_entry.generation_nonce {

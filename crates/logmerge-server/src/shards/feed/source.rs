@@ -22,7 +22,7 @@ pub(crate) struct FeedSource {
     thread: TaskThread,
     send_timeout: Duration,
     sent_entry_count: Counter,
-    sent_snapshot_count: Counter,
+    sent_checkpoint_count: Counter,
 }
 
 impl FeedSource {
@@ -41,8 +41,8 @@ impl FeedSource {
                 "feed_sent_entries",
                 "Raft entries whose changes were sent to a shard server",
             ),
-            sent_snapshot_count: metrics
-                .register_metric("feed_sent_snapshots", "Snapshots sent to shard servers"),
+            sent_checkpoint_count: metrics
+                .register_metric("feed_sent_snapshots", "Checkpoints sent to shard servers"),
         }))
     }
 
@@ -73,12 +73,12 @@ impl FeedSource {
     ) -> io::Result<Infallible> {
         let mut last_entry = match last_entry {
             Some(entry) => entry,
-            None => self.send_snapshot(sender, host_id, AppliedEntry::default()).await?,
+            None => self.send_checkpoint(sender, host_id, AppliedEntry::default()).await?,
         };
         let mut filter = FeedFilter::new(host_id);
         loop {
             let Some((changes, entry)) = self.recent_changes.read_after(last_entry).await else {
-                last_entry = self.send_snapshot(sender, host_id, last_entry).await?;
+                last_entry = self.send_checkpoint(sender, host_id, last_entry).await?;
                 filter = FeedFilter::new(host_id);
                 continue;
             };
@@ -91,7 +91,7 @@ impl FeedSource {
     }
 
     /// Sends a state after `previous`, and returns its entry.
-    async fn send_snapshot(
+    async fn send_checkpoint(
         &self,
         sender: &Sender<FeedMessage>,
         host_id: HostId,
@@ -102,9 +102,9 @@ impl FeedSource {
         if entry.position <= previous.position {
             return Err(io::Error::other("the replica has restarted"));
         }
-        let snapshot = Box::new(ShardServerState::from_voter_state(&state, host_id));
-        self.sent_snapshot_count.inc();
-        self.send_message(sender, FeedMessage::Snapshot(entry, snapshot)).await.map(|()| entry)
+        let checkpoint = Box::new(ShardServerState::from_voter_state(&state, host_id));
+        self.sent_checkpoint_count.inc();
+        self.send_message(sender, FeedMessage::Checkpoint(entry, checkpoint)).await.map(|()| entry)
     }
 
     async fn send_message(&self, sender: &Sender<FeedMessage>, message: FeedMessage) -> io::Result<()> {

@@ -109,17 +109,17 @@ impl Subscriber {
                 FeedMessage::Update { applied_index, position, update } => {
                     let entry = last_entry
                         .as_mut()
-                        .ok_or_else(|| io::Error::other("an update precedes the snapshot"))?;
+                        .ok_or_else(|| io::Error::other("an update precedes the checkpoint"))?;
                     *entry = AppliedEntry { applied_index, position, ..*entry };
                     self.state.advance_to(applied_index, position, |state| {
                         state.apply_update(applied_index, update)
                     });
                 }
-                FeedMessage::Snapshot(entry @ AppliedEntry { applied_index, position, .. }, snapshot) => {
-                    tracing::info!(applied_index, "received a snapshot");
+                FeedMessage::Checkpoint(entry @ AppliedEntry { applied_index, position, .. }, checkpoint) => {
+                    tracing::info!(applied_index, "received a checkpoint");
                     *last_entry = Some(entry);
                     self.state
-                        .advance_to(applied_index, position, |state| std::mem::replace(state, *snapshot));
+                        .advance_to(applied_index, position, |state| std::mem::replace(state, *checkpoint));
                 }
             }
             self.finish_change();

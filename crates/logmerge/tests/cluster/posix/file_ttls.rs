@@ -20,16 +20,16 @@ use crate::isolation::run_in_own_process;
 const FILE_BYTES: u64 = 8192;
 
 /// The first byte, the size, the mode, the link count and the mtime.
-type Snapshot = (u8, u64, u32, u64, SystemTime);
+type Observation = (u8, u64, u32, u64, SystemTime);
 
-fn read_snapshot(file: &File) -> Snapshot {
+fn read_observation(file: &File) -> Observation {
     let (metadata, mut byte) = (file.metadata().unwrap(), [0]);
     file.read_exact_at(&mut byte, 0).unwrap();
     (byte[0], metadata.len(), metadata.mode(), metadata.nlink(), metadata.modified().unwrap())
 }
 
 fn start_ttl(file: &File) {
-    (0..20).for_each(|_| _ = read_snapshot(file));
+    (0..20).for_each(|_| _ = read_observation(file));
 }
 
 fn create_and_open(writer_path: &Path, reader_path: &Path) -> File {
@@ -62,7 +62,7 @@ fn repeated_reads_send_no_request_and_the_next_write_waits_for_every_thread() {
         let path = cluster.get_path("mnt/0/file");
         let reader = create_and_open(&path, &cluster.get_path("mnt/1/file"));
         let first_count = request_count();
-        (0..ROUND_COUNT).for_each(|_| _ = read_snapshot(&reader));
+        (0..ROUND_COUNT).for_each(|_| _ = read_observation(&reader));
         let sent_count = request_count() - first_count;
         assert!(sent_count < ROUND_COUNT / 20, "sent_count={sent_count}");
 
@@ -81,15 +81,15 @@ fn each_local_or_remote_change_ends_the_ttl_before_it_returns() {
                 let name = format!("{location}-{index}");
                 let reader = create_and_open(&first.join(&name), &second.join(&name));
                 let (witness, is_finished) = (File::open(third.join(&name)).unwrap(), AtomicBool::new(false));
-                let old = read_snapshot(&reader);
+                let old = read_observation(&reader);
                 start_ttl(&reader);
                 run_threads(2, |thread_index| {
                     if thread_index == 0 {
                         change(&mount.join(&name));
-                        let actual = read_snapshot(&reader);
+                        let actual = read_observation(&reader);
                         is_finished.store(true, Ordering::SeqCst);
                         assert_ne!(actual, old, "name={name}");
-                        assert_eq!(actual, read_snapshot(&witness), "name={name}");
+                        assert_eq!(actual, read_observation(&witness), "name={name}");
                     }
                     // Renews the TTL, however long the change takes.
                     while !is_finished.load(Ordering::SeqCst) {
@@ -128,10 +128,10 @@ fn mount_that_is_stopped_with_its_watchdog_answers_from_no_ttl_after_its_fence()
         let writer = File::options().write(true).open(first.join("file")).unwrap();
         writer.write_all_at(&[2; FILE_BYTES as usize + 1], 0).unwrap();
         std::thread::scope(|scope| {
-            let thread = scope.spawn(|| read_snapshot(&reader));
+            let thread = scope.spawn(|| read_observation(&reader));
             std::thread::sleep(Duration::from_millis(200));
             process_ids.into_iter().for_each(|process_id| send_signal(process_id, Signal::CONT));
-            assert_eq!(thread.join().unwrap(), read_snapshot(&File::open(first.join("file")).unwrap()));
+            assert_eq!(thread.join().unwrap(), read_observation(&File::open(first.join("file")).unwrap()));
         });
     });
 }

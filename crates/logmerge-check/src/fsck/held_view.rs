@@ -1,4 +1,4 @@
-//! Access to a snapshot that the leader holds, and to its blocks.
+//! Access to a view that the leader holds, and to its blocks.
 
 use std::convert::Infallible;
 use std::time::Duration;
@@ -8,8 +8,8 @@ use bytes::Bytes;
 use logmerge_format::{BlockError, BlockReader, BlockRef};
 use logmerge_rpc::ServerClient;
 use logmerge_rpc::messages::{
-    SegmentKind, SegmentState, ServerRequest, ServerResponse, SnapshotRequest, SnapshotResponse,
-    SnapshotRoots,
+    HeldViewRequest, HeldViewResponse, HeldViewRoots, SegmentKind, SegmentState, ServerRequest,
+    ServerResponse,
 };
 use logmerge_runtime::Environment;
 use logmerge_store::BlockClient;
@@ -19,33 +19,29 @@ use super::FsckError;
 /// Long enough for an election.
 const REQUEST_TIMEOUT_LEASES: u32 = 3;
 
-pub struct SnapshotHandle {
+pub struct HeldViewHandle {
     server_client: ServerClient,
-    snapshot_id: u64,
+    view_id: u64,
     pub lease: Duration,
 }
 
-impl SnapshotHandle {
+impl HeldViewHandle {
     pub fn new(environment: &Environment, server_client: ServerClient) -> Self {
-        Self {
-            server_client,
-            snapshot_id: environment.random.generate_u64(),
-            lease: environment.settings.lease,
-        }
+        Self { server_client, view_id: environment.random.generate_u64(), lease: environment.settings.lease }
     }
 
-    async fn send_request(&self, request: SnapshotRequest) -> Result<SnapshotResponse, FsckError> {
-        let request = ServerRequest::Snapshot { snapshot_id: self.snapshot_id, request };
+    async fn send_request(&self, request: HeldViewRequest) -> Result<HeldViewResponse, FsckError> {
+        let request = ServerRequest::HeldView { view_id: self.view_id, request };
         match self.server_client.call_with_timeout(request, self.lease * REQUEST_TIMEOUT_LEASES).await? {
-            ServerResponse::Snapshot(SnapshotResponse::Lost) => Err(FsckError::SnapshotLost),
-            ServerResponse::Snapshot(response) => Ok(response),
+            ServerResponse::HeldView(HeldViewResponse::Lost) => Err(FsckError::HeldViewLost),
+            ServerResponse::HeldView(response) => Ok(response),
             _ => Err(FsckError::UnexpectedResponse),
         }
     }
 
-    pub async fn create_snapshot(&self) -> Result<SnapshotRoots, FsckError> {
-        match self.send_request(SnapshotRequest::Create).await? {
-            SnapshotResponse::Roots(roots) => Ok(roots),
+    pub async fn create_view(&self) -> Result<HeldViewRoots, FsckError> {
+        match self.send_request(HeldViewRequest::Create).await? {
+            HeldViewResponse::Roots(roots) => Ok(roots),
             _ => Err(FsckError::UnexpectedResponse),
         }
     }
@@ -54,28 +50,28 @@ impl SnapshotHandle {
         let mut segments: Vec<(SegmentKind, SegmentState)> = Vec::new();
         loop {
             let first_segment_id = segments.last().map_or(0, |(_, segment)| segment.segment_id.0 + 1);
-            match self.send_request(SnapshotRequest::ReadSegments { first_segment_id }).await? {
-                SnapshotResponse::Segments(page) if page.is_empty() => return Ok(segments),
-                SnapshotResponse::Segments(page) => segments.extend(page),
+            match self.send_request(HeldViewRequest::ReadSegments { first_segment_id }).await? {
+                HeldViewResponse::Segments(page) if page.is_empty() => return Ok(segments),
+                HeldViewResponse::Segments(page) => segments.extend(page),
                 _ => return Err(FsckError::UnexpectedResponse),
             }
         }
     }
 
-    pub async fn renew_snapshot(&self) -> Result<(), FsckError> {
-        self.send_request(SnapshotRequest::Renew).await.map(drop)
+    pub async fn renew_view(&self) -> Result<(), FsckError> {
+        self.send_request(HeldViewRequest::Renew).await.map(drop)
     }
 
     pub async fn renew_periodically(&self) -> Result<Infallible, FsckError> {
         loop {
             tokio::time::sleep(self.lease / 5).await;
-            self.renew_snapshot().await?;
+            self.renew_view().await?;
         }
     }
 
-    /// If this fails, the snapshot expires within a lease.
-    pub async fn release_snapshot(&self) {
-        let _ = tokio::time::timeout(self.lease / 5, self.send_request(SnapshotRequest::Release)).await;
+    /// If this fails, the view expires within a lease.
+    pub async fn release_view(&self) {
+        let _ = tokio::time::timeout(self.lease / 5, self.send_request(HeldViewRequest::Release)).await;
     }
 }
 

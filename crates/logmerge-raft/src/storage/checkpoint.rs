@@ -1,7 +1,7 @@
-//! Snapshot files: the encoded metadata and state, cut into frames, and then an empty frame.
+//! Checkpoint files: the encoded metadata and state, cut into frames, and then an empty frame.
 //!
-//! A snapshot is written under a temporary name and renamed once it is durable. The salt of a frame is a checksum of the
-//! chunks before it, so a file that mixes the frames of two snapshots is corrupt.
+//! A checkpoint is written under a temporary name and renamed once it is durable. The salt of a frame is a checksum of the
+//! chunks before it, so a file that mixes the frames of two checkpoints is corrupt.
 
 use std::io;
 use std::sync::Arc;
@@ -16,14 +16,14 @@ use super::DataDirectory;
 use super::frame::{
     create_corruption_error, decode_value, encode_frame, encode_value, read_format_version, read_frame,
 };
-use crate::types::SnapshotMeta;
+use crate::types::CheckpointMeta;
 
-pub(super) const SNAPSHOT_NAME: &str = "raft-snapshot";
+pub(super) const CHECKPOINT_NAME: &str = "raft-snapshot";
 const CHUNK_BYTES: usize = 1 << 20;
 /// Limits the dirty pages that a sync of the log can have to wait for.
 const SYNC_INTERVAL_BYTES: u64 = 4 << 20;
 
-/// The start of a frame in a snapshot file.
+/// The start of a frame in a checkpoint file.
 #[derive(Clone, Copy)]
 pub(crate) struct ChunkPosition {
     pub offset: u64,
@@ -47,18 +47,18 @@ impl ChunkPosition {
     }
 }
 
-/// A complete snapshot. It stays readable after a newer one has replaced it.
-pub(crate) struct SnapshotFile {
+/// A complete checkpoint. It stays readable after a newer one has replaced it.
+pub(crate) struct CheckpointFile {
     directory: DataDirectory,
     /// `None` only during `drop`.
     file: Option<Arc<dyn DiskFile>>,
-    /// The name to remove when the snapshot is dropped without having been published.
+    /// The name to remove when the checkpoint is dropped without having been published.
     temporary_name: Mutex<Option<String>>,
     length_bytes: u64,
     is_unreadable: AtomicBool,
 }
 
-impl SnapshotFile {
+impl CheckpointFile {
     fn new(
         directory: &DataDirectory,
         file: Arc<dyn DiskFile>,
@@ -74,11 +74,11 @@ impl SnapshotFile {
     }
 
     pub(super) fn open(directory: &DataDirectory) -> io::Result<Self> {
-        Self::new(directory, directory.disk.open_uncached_file(SNAPSHOT_NAME)?, None)
+        Self::new(directory, directory.disk.open_uncached_file(CHECKPOINT_NAME)?, None)
     }
 
     fn file(&self) -> &dyn DiskFile {
-        self.file.as_deref().expect("the file is open until the snapshot is dropped")
+        self.file.as_deref().expect("the file is open until the checkpoint is dropped")
     }
 
     pub fn length_bytes(&self) -> u64 {
@@ -90,7 +90,7 @@ impl SnapshotFile {
         read_format_version(self.file())
     }
 
-    /// Whether a read has failed, so that the snapshot has to be written again.
+    /// Whether a read has failed, so that the checkpoint has to be written again.
     pub fn is_unreadable(&self) -> bool {
         self.is_unreadable.load(Ordering::Relaxed)
     }
@@ -98,7 +98,7 @@ impl SnapshotFile {
     /// Returns the chunk at `position` and advances `position`. The last chunk is empty. Blocks.
     pub fn read_chunk(&self, position: &mut ChunkPosition) -> io::Result<Vec<u8>> {
         read_frame(self.file(), position.salt, &mut position.offset)
-            .and_then(|chunk| chunk.ok_or_else(|| create_corruption_error(SNAPSHOT_NAME, position.offset)))
+            .and_then(|chunk| chunk.ok_or_else(|| create_corruption_error(CHECKPOINT_NAME, position.offset)))
             .inspect(|chunk| position.update_salt(chunk))
             .inspect_err(|_| self.is_unreadable.store(true, Ordering::Relaxed))
     }
@@ -117,7 +117,7 @@ impl SnapshotFile {
     }
 }
 
-impl Drop for SnapshotFile {
+impl Drop for CheckpointFile {
     /// Closing the last handle of a large replaced file blocks.
     fn drop(&mut self) {
         let (directory, file, name) =
@@ -132,38 +132,38 @@ impl Drop for SnapshotFile {
     }
 }
 
-/// A snapshot that is being written. Its methods block.
-pub(crate) struct SnapshotWriter {
-    snapshot: SnapshotFile,
+/// A checkpoint that is being written. Its methods block.
+pub(crate) struct CheckpointWriter {
+    checkpoint: CheckpointFile,
     position: ChunkPosition,
     synced_bytes: u64,
 }
 
-impl SnapshotWriter {
+impl CheckpointWriter {
     pub fn write_chunk(&mut self, chunk: &[u8]) -> io::Result<()> {
-        let offset = self.snapshot.length_bytes;
+        let offset = self.checkpoint.length_bytes;
         let frame = self.position.encode_chunk(chunk);
-        self.snapshot.length_bytes = self.position.offset;
-        self.snapshot.directory.modify(|_| {
-            self.snapshot.file().write_all_at(&frame, offset)?;
-            if chunk.is_empty() || self.snapshot.length_bytes >= self.synced_bytes + SYNC_INTERVAL_BYTES {
-                self.synced_bytes = self.snapshot.length_bytes;
-                self.snapshot.file().sync_data()?;
+        self.checkpoint.length_bytes = self.position.offset;
+        self.checkpoint.directory.modify(|_| {
+            self.checkpoint.file().write_all_at(&frame, offset)?;
+            if chunk.is_empty() || self.checkpoint.length_bytes >= self.synced_bytes + SYNC_INTERVAL_BYTES {
+                self.synced_bytes = self.checkpoint.length_bytes;
+                self.checkpoint.file().sync_data()?;
             }
             Ok(())
         })
     }
 
-    pub fn finish(mut self) -> io::Result<Arc<SnapshotFile>> {
+    pub fn finish(mut self) -> io::Result<Arc<CheckpointFile>> {
         self.write_chunk(&[])?;
-        Ok(Arc::new(self.snapshot))
+        Ok(Arc::new(self.checkpoint))
     }
 }
 
-/// Passes a serializer's output to a [`SnapshotWriter`] one chunk at a time.
+/// Passes a serializer's output to a [`CheckpointWriter`] one chunk at a time.
 struct ChunkBuffer {
     chunk: Vec<u8>,
-    writer: io::Result<SnapshotWriter>,
+    writer: io::Result<CheckpointWriter>,
 }
 
 impl ChunkBuffer {
@@ -189,55 +189,57 @@ impl Extend<u8> for ChunkBuffer {
     }
 }
 
-pub(crate) type Snapshot = openraft::alias::SnapshotOf<crate::types::Types, Arc<SnapshotFile>>;
+/// openraft calls a checkpoint a snapshot.
+pub(crate) type Checkpoint = openraft::alias::SnapshotOf<crate::types::Types, Arc<CheckpointFile>>;
 
-pub(crate) struct SnapshotStore {
+pub(crate) struct CheckpointStore {
     pub directory: DataDirectory,
-    current: Mutex<Option<Snapshot>>,
-    /// Held from the comparison with the current snapshot until its replacement.
+    current: Mutex<Option<Checkpoint>>,
+    /// Held from the comparison with the current checkpoint until its replacement.
     publication_lock: Mutex<()>,
     next_file_number: AtomicU64,
 }
 
-impl SnapshotStore {
-    pub(super) fn new(directory: DataDirectory, current: Option<Snapshot>) -> Self {
+impl CheckpointStore {
+    pub(super) fn new(directory: DataDirectory, current: Option<Checkpoint>) -> Self {
         let current = Mutex::new(current);
         Self { directory, current, publication_lock: Mutex::default(), next_file_number: AtomicU64::new(0) }
     }
 
-    pub fn get_current(&self) -> Option<Snapshot> {
+    pub fn get_current(&self) -> Option<Checkpoint> {
         self.current.lock().clone()
     }
 
     /// Blocks.
-    pub fn create_writer(&self) -> io::Result<SnapshotWriter> {
+    pub fn create_writer(&self) -> io::Result<CheckpointWriter> {
         let number = self.next_file_number.fetch_add(1, Ordering::Relaxed);
-        let name = format!("{SNAPSHOT_NAME}-{number}{TEMPORARY_SUFFIX}");
+        let name = format!("{CHECKPOINT_NAME}-{number}{TEMPORARY_SUFFIX}");
         let file = self.directory.modify(|disk| disk.create_file(&name))?;
-        Ok(SnapshotWriter {
-            snapshot: SnapshotFile::new(&self.directory, file, Some(name))?,
+        Ok(CheckpointWriter {
+            checkpoint: CheckpointFile::new(&self.directory, file, Some(name))?,
             position: ChunkPosition::FIRST,
             synced_bytes: 0,
         })
     }
 
-    /// Writes `contents` to a new, unpublished snapshot. Blocks.
-    pub fn write_snapshot(&self, contents: &impl Serialize) -> io::Result<Arc<SnapshotFile>> {
+    /// Writes `contents` to a new, unpublished checkpoint. Blocks.
+    pub fn write_checkpoint(&self, contents: &impl Serialize) -> io::Result<Arc<CheckpointFile>> {
         let mut buffer = ChunkBuffer { chunk: Vec::new(), writer: Ok(self.create_writer()?) };
         encode_value(contents, &mut buffer);
         buffer.flush();
         buffer.writer?.finish()
     }
 
-    /// Makes `file` the current snapshot, unless that one is newer. Blocks.
-    pub fn publish(&self, meta: SnapshotMeta, file: Arc<SnapshotFile>) -> io::Result<Snapshot> {
+    /// Makes `file` the current checkpoint, unless that one is newer. Blocks.
+    pub fn publish(&self, meta: CheckpointMeta, file: Arc<CheckpointFile>) -> io::Result<Checkpoint> {
         let _publication_guard = self.publication_lock.lock();
-        let snapshot = Snapshot { meta, snapshot: file };
-        if self.get_current().is_none_or(|current| current.meta.last_log_id <= snapshot.meta.last_log_id) {
-            let name = snapshot.snapshot.temporary_name.lock().take().expect("a snapshot is published once");
-            self.directory.modify(|disk| disk.rename_file(&name, SNAPSHOT_NAME))?;
-            let _replaced = self.current.lock().replace(snapshot.clone());
+        let checkpoint = Checkpoint { meta, snapshot: file };
+        if self.get_current().is_none_or(|current| current.meta.last_log_id <= checkpoint.meta.last_log_id) {
+            let name =
+                checkpoint.snapshot.temporary_name.lock().take().expect("a checkpoint is published once");
+            self.directory.modify(|disk| disk.rename_file(&name, CHECKPOINT_NAME))?;
+            let _replaced = self.current.lock().replace(checkpoint.clone());
         }
-        Ok(snapshot)
+        Ok(checkpoint)
     }
 }

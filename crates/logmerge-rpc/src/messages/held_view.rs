@@ -1,9 +1,9 @@
-//! Held snapshots: the tree roots and the ledger of one moment, whose blocks the stores keep while `fsck` reads them.
+//! Held views: the tree roots and the ledger of one moment, whose blocks the stores keep while `fsck` reads them.
 
 use logmerge_format::{FieldSince, NodeRef, TreeId};
 use serde::{Deserialize, Serialize};
 
-use super::{SegmentState, SnapshotUsage};
+use super::{HeldViewUsage, SegmentState};
 
 /// What a segment holds. Its first published block decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,10 +16,10 @@ pub enum SegmentKind {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum SnapshotRequest {
+pub enum HeldViewRequest {
     /// Holds the current state for one lease, unless the id is already held. Answered by `Roots`.
     Create,
-    /// Holds the snapshot for one more lease. Answered by `Done`.
+    /// Holds the view for one more lease. Answered by `Done`.
     Renew,
     /// Answered by `Segments`, which is empty past the last published segment.
     ReadSegments { first_segment_id: u64 },
@@ -28,19 +28,19 @@ pub enum SnapshotRequest {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SnapshotResponse {
+pub enum HeldViewResponse {
     Done,
-    Roots(SnapshotRoots),
+    Roots(HeldViewRoots),
     Segments(Vec<(SegmentKind, SegmentState)>),
     /// The leader changed, the lease expired, or a store needed the space.
     Lost,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct SnapshotRoots {
+pub struct HeldViewRoots {
     pub main_root: Option<NodeRef>,
     pub log_roots: Vec<(TreeId, NodeRef)>,
     /// `None` while usage is being counted.
     #[serde(with = "FieldSince::<5>")]
-    pub usage: Option<SnapshotUsage>,
+    pub usage: Option<HeldViewUsage>,
 }
