@@ -173,3 +173,15 @@ for the reads and deletes that are queued behind the creates. So the rate with t
 | One slow shard server delays everybody | Mean grants of 13 and 25 ms on the two with the most steal time, against 1 to 5 ms on most |
 | Merging was not shown to keep up above 40,000 | Unmerged bytes grew to 9 to 12 GB, and first fell after about 45 s. The runs were too short to say whether that is flat |
 | The mount's CPU time is twice its target | 1.9 ms for each file: 200,000 files/s would take 500 of the 600 client cores, callers included |
+
+## Sustained, on 1,000 mounts
+
+**The questions.** One host saturates at a tenth of these rates and holds a tenth of this tree, and no run of the current design has lasted 300 s.
+
+1. Which rate of `churn` do 1,000 mounts sustain over 2 billion items, with full lifetimes and a flat backlog? Does merging or a role's CPU time end it?
+2. Was the long end of the unlimited runs one starved machine? Every host has hand-offs queued at the slowest one, so all would end with it.
+3. At 40,000 files/s on 600 mounts, what do the worst day, a silent client, two dead stores and a power cut of all stores cost? Are the history and the 2 billion items intact afterward?
+4. What do `shared-directory`, `--skewed` and `--observers` reach at this size?
+
+The layout below the mounts stays, so that the tables compare. A mount needs 1.9 ms of CPU time for a file, so 125 four-core machines are the fewest for 1,000 mounts above 100,000 files/s.
+`populate` runs on 60 of them, and 50 are released before the faults.
