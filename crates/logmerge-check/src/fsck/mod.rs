@@ -1,6 +1,6 @@
 //! Checks one view of a running cluster, and changes nothing.
 //!
-//! 1. The leader holds a view of the roots and the ledger, and the stores keep its blocks (`held_view`).
+//! 1. The leader holds a view of the roots and the ledger, and the stores keep its blocks (`logmerge_scan`).
 //! 2. Tasks walk all trees in disjoint key ranges (`scan`, `tree_walker`) and merge their items. They check what is
 //!    local to an inode group (`namespace`), mark the referenced blocks (`ownership`), and add the references
 //!    between groups to hash sums (`references`).
@@ -12,7 +12,6 @@
 //! Memory grows with the ledger and the unmerged trees, as a server's does, and not with the main tree's items.
 
 mod cycles;
-mod held_view;
 mod lost_nodes;
 mod namespace;
 mod ownership;
@@ -26,18 +25,14 @@ mod tree_walker;
 mod usage;
 
 use std::num::NonZeroUsize;
-use std::sync::Arc;
 
 use logmerge_format::BlockError;
-use logmerge_rpc::{RpcError, ServerClient, Transport};
-use logmerge_store::BlockClient;
+use logmerge_rpc::{RpcError, Transport};
+use logmerge_scan::{HeldViewError, run_on_held_view};
 
-use self::held_view::{HeldViewHandle, RetryingReader};
 pub use self::lost_nodes::{LostMetadata, find_lost_metadata};
 pub use self::report::{FsckReport, FsckTotals, Problem, ProblemKind};
 use self::scan::Checker;
-
-const MAX_ATTEMPT_COUNT: u32 = 5;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FsckOptions {
@@ -78,11 +73,8 @@ pub enum FsckError {
         "some tree nodes were unreadable, but are not lost; repeat the command when every store answers (node_count={node_count})"
     )]
     IncompleteScan { node_count: usize },
-    #[error(
-        "held view was lost in every attempt: the leader changed, or a store is nearly full and clients are writing \
-         (attempt_count={MAX_ATTEMPT_COUNT})"
-    )]
-    HeldViewLost,
+    #[error(transparent)]
+    HeldView(#[from] HeldViewError),
 }
 
 /// Checks the cluster. `transport` needs an administrator's credentials. Restarts if the view is lost.
@@ -91,34 +83,17 @@ pub async fn check_cluster(
     options: &FsckOptions,
     report_progress: ProgressCallback<'_>,
 ) -> Result<FsckReport, FsckError> {
-    let server_client = ServerClient::new(transport.clone());
-    let block_client = BlockClient::new(transport.clone(), server_client.clone());
-    for attempt_number in 1..=MAX_ATTEMPT_COUNT {
-        let view = HeldViewHandle::new(transport.environment(), server_client.clone());
-        let roots = view.create_view().await?;
-        let check = async {
-            let segments = view.read_segments().await?;
-            let blocks = Arc::new(RetryingReader { block_client: block_client.clone(), lease: view.lease });
-            let checker = Checker::new(roots, segments, blocks, *options);
-            let totals = checker.check_trees(report_progress).await;
-            replicas::check_replicas(&checker, &block_client, view.lease).await?;
-            let report = checker.problems.create_report(totals);
-            if !report.is_clean() {
-                // The stores may have dropped the blocks of a view that was lost since the last renewal.
-                view.renew_view().await?;
-            }
-            Ok(report)
-        };
-        let result = tokio::select! {
-            biased;
-            Err(error) = view.renew_periodically() => Err(error),
-            result = check => result,
-        };
-        view.release_view().await;
-        match result {
-            Err(FsckError::HeldViewLost) => tracing::warn!(attempt_number, "held view was lost"),
-            result => return result,
+    run_on_held_view(&transport, |view, roots| async move {
+        let checker = Checker::new(roots, view.read_segments().await?, view.create_block_reader(), *options);
+        let totals = checker.check_trees(report_progress).await;
+        if let Err(error) = replicas::check_replicas(&checker, &view.block_client, view.lease).await {
+            return Ok(Err(error.into()));
         }
-    }
-    Err(FsckError::HeldViewLost)
+        let report = checker.problems.create_report(totals);
+        if !report.is_clean() {
+            view.renew_view().await?;
+        }
+        Ok(Ok(report))
+    })
+    .await?
 }
