@@ -93,9 +93,7 @@ impl Shared {
 
     /// Exponential backoff with jitter, from about a thousandth of `Settings::get_retry_base` to about a sixteenth.
     pub async fn sleep_before_retry(&self, failure_count: u32) {
-        let delay = self.settings().get_retry_base() / (1024 >> failure_count.min(6));
-        let jitter_percent = 50 + self.transport.environment().random.generate_u64() % 75;
-        tokio::time::sleep(delay * jitter_percent as u32 / 100).await;
+        crate::reader::sleep_before_retry(self.transport.environment(), failure_count).await;
     }
 
     pub fn get_listener(&self) -> Option<Arc<dyn ClientListener>> {

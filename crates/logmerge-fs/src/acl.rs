@@ -121,13 +121,22 @@ impl Inode {
         if !self.has_flag(kind.inode_flag()) {
             return Ok(None);
         }
-        let Some(bytes) = self.find_xattr(operation, kind.xattr_name().as_bytes())? else { return Ok(None) };
+        let bytes = self.find_xattr(operation, kind.xattr_name().as_bytes())?;
+        bytes.map(|bytes| self.decode_acl(kind, &bytes)).transpose()
+    }
+
+    fn decode_acl(&self, kind: AclKind, bytes: &[u8]) -> Result<Acl> {
         let mut acl =
-            Acl::decode(&bytes).ok_or_else(|| FormatError(format!("invalid ACL (inode={})", self.number)))?;
+            Acl::decode(bytes).ok_or_else(|| FormatError(format!("invalid ACL (inode={})", self.number)))?;
         if kind == AclKind::Access {
             acl.set_mode(self.value.mode);
         }
-        Ok(Some(acl))
+        Ok(acl)
+    }
+
+    /// Converts the value of an ACL item to the result of `getxattr`.
+    pub fn complete_acl(&self, kind: AclKind, bytes: &[u8]) -> Result<Bytes> {
+        Ok(self.decode_acl(kind, bytes)?.encode())
     }
 
     pub fn read_acl(&self, operation: &mut Operation<'_>, kind: AclKind) -> Result<Option<Bytes>> {

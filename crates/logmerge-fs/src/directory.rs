@@ -7,7 +7,7 @@ use std::ffi::{OsStr, OsString};
 use std::ops::Range;
 
 use logmerge_client::{ListingState, LockMode, Operation};
-use logmerge_format::{InodeNumber, KeyKind, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
 use crate::cursors::{Cursors, DOT_ENTRY_COUNT};
@@ -19,6 +19,20 @@ use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, InodePin, R
 
 /// Entries that one operation reads.
 pub(crate) const LIST_BATCH_COUNT: usize = 1024;
+
+/// The keys of the entries of `directory` that follow `after_name`.
+pub(crate) fn build_listing_range(directory: InodeNumber, after_name: Option<&OsStr>) -> Result<KeyRange> {
+    let mut range = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+    if let Some(name) = after_name {
+        range.start = Entry::build_key(directory, name)?.to_successor();
+    }
+    Ok(range)
+}
+
+pub(crate) fn decode_directory_entry(key: &Key, value: &[u8]) -> Result<DirectoryEntry> {
+    let Entry { inode, file_type } = Entry::decode(value)?;
+    Ok(DirectoryEntry { name: extract_name(key), inode, file_type })
+}
 
 impl FileSystem {
     /// Returns the first `limit` entries after `after_name`, in byte order, without `.` and `..`.
@@ -42,18 +56,14 @@ impl FileSystem {
         min_count: usize,
         state: &mut ListingState,
     ) -> Result<Listing> {
-        let mut range = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
-        if let Some(name) = after_name {
-            range.start = Entry::build_key(directory, name)?.to_successor();
-        }
+        let mut range = build_listing_range(directory, after_name)?;
         let mut listing = Listing { after_name: after_name.map(OsStr::to_owned), ..Listing::default() };
         while listing.entries.len() < min_count && !listing.is_complete {
             let batch_count = LIST_BATCH_COUNT.min(min_count - listing.entries.len());
             let check = |operation: &mut Operation<'_>| Inode::load_directory(operation, directory).map(drop);
             let batch = self.shared.client.list_entries(&range, batch_count, state, check).await?;
             for (key, value) in &batch.items {
-                let Entry { inode, file_type } = Entry::decode(value)?;
-                listing.entries.push(DirectoryEntry { name: extract_name(key), inode, file_type });
+                listing.entries.push(decode_directory_entry(key, value)?);
             }
             listing.is_uncached |= batch.is_uncached;
             match batch.next_key {

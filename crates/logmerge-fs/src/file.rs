@@ -8,11 +8,12 @@ use bytes::Bytes;
 use logmerge_client::{LockMode, Operation};
 use logmerge_format::{InodeNumber, Sequence};
 
-use crate::chunks::{CHUNK_BATCH_COUNT, CHUNK_SIZE, compute_end};
+use crate::chunks::{CHUNK_SIZE, compute_end};
 use crate::error::ensure;
 use crate::file_system::Shared;
 use crate::handle_status::HandleStatus;
 use crate::inode::Inode;
+use crate::seeks::{find_data, find_hole};
 use crate::{AttributeChanges, Attributes, Caller, Error, ErrorKind, FileSystem, Result};
 
 /// The longest read, write or append that is one atomic operation. Longer ones are split.
@@ -409,25 +410,12 @@ impl File {
 
     /// `SEEK_DATA`, with a granularity of one chunk. Fails with `ENXIO` if only a hole follows `offset`.
     pub async fn seek_data(&self, offset: u64) -> Result<u64> {
-        let (chunk_indexes, _) = self.list_chunks(offset, 1).await?;
-        let chunk_index = chunk_indexes.first().ok_or(Error::from_errno(libc::ENXIO))?;
-        Ok(offset.max(chunk_index * CHUNK_SIZE))
+        find_data(offset, |offset, limit| self.list_chunks(offset, limit)).await
     }
 
     /// `SEEK_HOLE`, with a granularity of one chunk. Fails with `ENXIO` at or past the end of the file.
     pub async fn seek_hole(&self, offset: u64) -> Result<u64> {
-        let mut position = offset;
-        loop {
-            let (chunk_indexes, size_bytes) = self.list_chunks(position, CHUNK_BATCH_COUNT).await?;
-            ensure(offset < size_bytes, libc::ENXIO)?;
-            let first_index = position / CHUNK_SIZE;
-            let pairs = chunk_indexes.into_iter().zip(first_index..);
-            let adjacent_count = pairs.take_while(|(actual, expected)| actual == expected).count();
-            position = position.max((first_index + adjacent_count as u64) * CHUNK_SIZE);
-            if adjacent_count < CHUNK_BATCH_COUNT {
-                return Ok(position.min(size_bytes));
-            }
-        }
+        find_hole(offset, |offset, limit| self.list_chunks(offset, limit)).await
     }
 
     /// Returns the indexes of the first `limit` stored chunks between `offset` and the end, and the file size.

@@ -57,12 +57,15 @@ impl Inode {
 
     /// Returns the stored inode, even if its deletion has begun.
     pub fn find(operation: &mut Operation<'_>, number: InodeNumber, mode: LockMode) -> Result<Option<Self>> {
-        let Some(bytes) = operation.get(&Key::for_inode(number), mode)? else { return Ok(None) };
-        let value = InodeValue::decode(&bytes)?;
+        operation.get(&Key::for_inode(number), mode)?.map(|bytes| Self::decode(number, &bytes)).transpose()
+    }
+
+    pub fn decode(number: InodeNumber, bytes: &[u8]) -> Result<Self> {
+        let value = InodeValue::decode(bytes)?;
         let file_type = parse_file_type(number, (value.mode >> 12) as u8)?;
         let mut inode = Self { number, file_type, value, has_orphan_item: false };
         inode.has_orphan_item = inode.needs_orphan_item();
-        Ok(Some(inode))
+        Ok(inode)
     }
 
     /// Fails with `ESTALE` if the inode has been deleted. The errors of different inodes are unequal.

@@ -18,7 +18,7 @@ pub const MAX_XATTR_COUNT: usize = 256;
 /// The sum of the value lengths of one inode's attributes.
 pub const MAX_XATTR_TOTAL_BYTES: usize = 1 << 20;
 
-fn validate_name(name: &OsStr) -> Result<&[u8]> {
+pub(crate) fn validate_name(name: &OsStr) -> Result<&[u8]> {
     let name = name.as_bytes();
     ensure((1..=MAX_NAME_BYTES).contains(&name.len()), libc::ERANGE)?;
     ensure(!name.contains(&0), libc::EINVAL)?;
@@ -44,14 +44,17 @@ impl Inode {
         if !self.has_flag(InodeValue::HAS_XATTRS) {
             return Ok(Vec::new());
         }
-        Ok(operation.scan(
-            &KeyRange::new(
-                Key::for_xattr(self.number, &[]),
-                AppendReceipt::build_key_range(self.number).start,
-            ),
-            LockMode::Shared,
-            MAX_XATTR_COUNT,
-        )?)
+        Ok(operation.scan(&self.build_xattr_range(), LockMode::Shared, MAX_XATTR_COUNT)?)
+    }
+
+    pub fn build_xattr_range(&self) -> KeyRange {
+        KeyRange::new(Key::for_xattr(self.number, &[]), AppendReceipt::build_key_range(self.number).start)
+    }
+
+    /// Whether the xattr `name` may exist and have an effect. Format version 2 stored the ACL of an `O_TMPFILE` file without its flag.
+    pub fn may_have_xattr(&self, name: &OsStr) -> bool {
+        self.has_flag(InodeValue::HAS_XATTRS)
+            && AclKind::from_xattr_name(name).is_none_or(|kind| self.has_flag(kind.inode_flag()))
     }
 
     pub fn store_xattr(
@@ -104,10 +107,7 @@ impl FileSystem {
             let inode = Inode::load(operation, inode, LockMode::Shared)?;
             let mut names =
                 Vec::from_iter(inode.scan_xattrs(operation)?.iter().map(|(key, _)| extract_name(key)));
-            // Format version 2 stored the ACL of an `O_TMPFILE` file without its flag, so that it has no effect.
-            names.retain(|name| {
-                AclKind::from_xattr_name(name).is_none_or(|kind| inode.has_flag(kind.inode_flag()))
-            });
+            names.retain(|name| inode.may_have_xattr(name));
             Ok(names)
         })
         .await

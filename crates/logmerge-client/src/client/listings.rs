@@ -16,7 +16,8 @@ use logmerge_rpc::messages::{LockMode, View};
 
 use crate::items::ViewSlot;
 use crate::keys::parse_item_key;
-use crate::operations::loader::{Load, ReadRetries};
+use crate::operations::loader::Load;
+use crate::reader::ReadRetries;
 use crate::{Blocked, Client, ClientError, Operation, ViewReader};
 
 /// A directory in at least this many log trees is listed from a detached listing.
@@ -190,7 +191,7 @@ impl Client {
                     }
                     continue;
                 }
-                Err(error) => retries.wait_for_retry(&self.shared, error).await?,
+                Err(error) => retries.wait_for_retry(self.shared.transport.environment(), error).await?,
             }
             // A merge may have freed the view's blocks.
             listing.view = None;

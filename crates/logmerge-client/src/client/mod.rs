@@ -22,8 +22,8 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::keys::get_required_range;
-use crate::operations::loader::ReadRetries;
 use crate::operations::runner::Runner;
+use crate::reader::ReadRetries;
 use crate::session::PendingRequest;
 use crate::shared::Shared;
 use crate::state::{Lifecycle, State};
@@ -243,7 +243,9 @@ impl Client {
         loop {
             let view = shared.fetch_view(&range).await?;
             match shared.read_value(&shared.nodes, &view, key).await {
-                Err(ClientError::Read(error)) => retries.wait_for_retry(shared, error).await?,
+                Err(ClientError::Read(error)) => {
+                    retries.wait_for_retry(shared.transport.environment(), error).await?
+                }
                 result => return result,
             }
         }
@@ -264,7 +266,7 @@ impl Client {
             let view = self.shared.fetch_view(&range).await?;
             match self.shared.read_range(&view, &range, limit).await {
                 Ok(items) => return Ok(items),
-                Err(error) => retries.wait_for_retry(&self.shared, error).await?,
+                Err(error) => retries.wait_for_retry(self.shared.transport.environment(), error).await?,
             }
         }
     }

@@ -10,7 +10,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
 use logmerge_format::{
-    BlockError, BlockId, BlockReader, BlockRef, CHUNK_BYTES, DataBlock, InodeNumber, SECTION_BYTES,
+    BlockError, BlockId, BlockReader, BlockRef, CHUNK_BYTES, Chunk, DataBlock, InodeNumber, SECTION_BYTES,
 };
 use logmerge_store::BlockClient;
 use parking_lot::Mutex;
@@ -25,8 +25,9 @@ use super::readahead::{MAX_READAHEAD_CHUNKS, SequentialReads};
 const TYPICAL_BLOCK_BYTES: usize = 2 << 10;
 const MAX_QUEUED_READAHEAD_BLOCKS: usize = 512;
 
-/// A block, and the index of one of its sections or `None` for all of it.
-pub(crate) type PartId = (BlockId, Option<u8>);
+/// A block, and the index of one of its sections or `None` for all of it. It includes the checksum, because a reader without
+/// a session does not learn that the cluster was restored from a backup, which repeats ids.
+pub(crate) type PartId = (BlockRef, Option<u8>);
 
 /// What one operation has loaded. The cache may evict it at any time.
 pub(crate) type LoadedBlocks = Mutex<logmerge_runtime::HashMap<PartId, Bytes>>;
@@ -46,19 +47,19 @@ impl BlockPart {
         reads_whole_block: bool,
         get_part: impl Fn(PartId) -> Option<Bytes>,
     ) -> Result<SmallVec<[Bytes; 2]>, Self> {
-        let BlockRef { id, length_bytes, .. } = block.reference;
-        if let Some(contents) = get_part((id, None)) {
+        let reference = block.reference;
+        if let Some(contents) = get_part((reference, None)) {
             return Ok(smallvec![contents.slice(range)]);
         }
         let section_indexes = range.start / SECTION_BYTES..range.end.div_ceil(SECTION_BYTES);
         let slices = section_indexes.clone().map(|index| {
-            let (section, start) = (get_part((id, Some(index as u8)))?, index * SECTION_BYTES);
+            let (section, start) = (get_part((reference, Some(index as u8)))?, index * SECTION_BYTES);
             Some(section.slice(range.start.saturating_sub(start)..section.len().min(range.end - start)))
         });
         slices.collect::<Option<_>>().ok_or_else(|| {
             let is_partial = !reads_whole_block
                 && block.has_sections()
-                && section_indexes.len() * SECTION_BYTES < length_bytes as usize;
+                && section_indexes.len() * SECTION_BYTES < reference.length_bytes as usize;
             Self { block, section_indexes: is_partial.then_some(section_indexes) }
         })
     }
@@ -119,27 +120,40 @@ impl DataCache {
         &self,
         BlockPart { block, section_indexes }: BlockPart,
     ) -> Result<Vec<(PartId, Bytes)>, BlockError> {
-        let id = block.reference.id;
+        let reference = block.reference;
         if let Some(indexes) = section_indexes
             && let Some(contents) = self.blocks.try_read_sections(&block, &indexes).await
         {
-            let part_ids = indexes.map(|index| (id, Some(index as u8)));
+            let part_ids = indexes.map(|index| (reference, Some(index as u8)));
             // A slice would keep the evicted sections allocated.
             let sections =
                 Vec::from_iter(part_ids.zip(contents.chunks(SECTION_BYTES).map(Bytes::copy_from_slice)));
             sections.iter().for_each(|(part_id, section)| self.cache.insert(*part_id, section.clone()));
             return Ok(sections);
         }
-        Ok(vec![((id, None), self.read_block(block.reference).await?)])
+        Ok(vec![((reference, None), self.read_block(reference).await?)])
     }
 
-    pub fn insert(&self, id: BlockId, contents: Bytes) {
-        self.cache.insert((id, None), contents);
+    pub fn insert(&self, block: BlockRef, contents: Bytes) {
+        self.cache.insert((block, None), contents);
     }
 
     pub fn start_readahead(&self, block: BlockRef) {
-        if !self.cache.contains_key(&(block.id, None)) {
+        if !self.cache.contains_key(&(block, None)) {
             self.readahead_queue.try_send(block).ok();
+        }
+    }
+
+    /// Whether `chunk`, the first of a file, is shorter than a whole chunk and has a block that is not cached.
+    pub fn is_uncached_small_file(&self, chunk: &Chunk) -> bool {
+        chunk.length_bytes() < CHUNK_BYTES
+            && chunk.list_blocks().iter().any(|block| !self.cache.contains_key(&(block.reference, None)))
+    }
+
+    /// Reads the blocks of a file's first chunk, unless the file is large and so has readahead of its own.
+    pub fn start_file_readahead(&self, chunk: &Chunk) {
+        if chunk.length_bytes() < CHUNK_BYTES {
+            chunk.list_blocks().iter().for_each(|block| self.start_readahead(block.reference));
         }
     }
 
@@ -150,6 +164,10 @@ impl DataCache {
 
     /// See [`SequentialReads::record_read`].
     pub fn record_read(&self, inode: InodeNumber, bytes: Range<u64>) -> Option<Range<u64>> {
+        // Most files are read whole with one call, and would displace the positions of large files.
+        if bytes.is_empty() || bytes.start == 0 && bytes.end < CHUNK_BYTES as u64 {
+            return None;
+        }
         // What all files together may read ahead without evicting each other's blocks.
         let budget_chunks = self.cache.capacity() / 4 / CHUNK_BYTES as u64;
         self.sequential_reads.lock().record_read(inode, bytes, budget_chunks)
@@ -160,7 +178,7 @@ impl DataCache {
 impl BlockReader for DataCache {
     /// Concurrent calls for one block share one read.
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
-        self.cache.get_or_insert_async(&(block.id, None), self.blocks.read_block(block)).await
+        self.cache.get_or_insert_async(&(block, None), self.blocks.read_block(block)).await
     }
 
     async fn read_block_with_readahead(
@@ -171,17 +189,17 @@ impl BlockReader for DataCache {
         let read_blocks = async {
             // Another segment may be on other stores.
             blocks.retain(|next| {
-                next.id.segment_id == block.id.segment_id && !self.cache.contains_key(&(next.id, None))
+                next.id.segment_id == block.id.segment_id && !self.cache.contains_key(&(*next, None))
             });
             blocks.insert(0, block);
             let mut contents = self.blocks.read_block_prefix(&blocks).await?;
             blocks[1..]
                 .iter()
                 .zip(contents.drain(1..))
-                .for_each(|(next, contents)| self.insert(next.id, contents));
+                .for_each(|(next, contents)| self.insert(*next, contents));
             Ok(contents.swap_remove(0))
         };
-        self.cache.get_or_insert_async(&(block.id, None), read_blocks).await
+        self.cache.get_or_insert_async(&(block, None), read_blocks).await
     }
 
     /// A batch is part of a scan and is used once, so it bypasses the cache.

@@ -469,7 +469,7 @@ impl Committer {
 async fn finish_commit(shared: &Arc<Shared>, commit: &Commit, items: &Arc<[Item]>) {
     let Commit { transactions, data, .. } = commit;
     for ((_, block), contents) in data.extents.iter().zip(&data.contents) {
-        shared.data.insert(block.reference.id, contents.clone());
+        shared.data.insert(block.reference, contents.clone());
     }
     shared.cache_committed_items(items).await;
     shared.state.lock().finish_commit(transactions, &data.extents);

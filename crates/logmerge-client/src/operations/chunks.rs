@@ -6,42 +6,25 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use logmerge_format::{CHUNK_BYTES, Chunk, DataBlock, Extent, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_format::{Chunk, DataBlock, Extent, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
-use super::splice::{create_zeros, needs_rewrite, rewrite_chunk, splice_extent};
-use crate::data::BlockPart;
+use super::splice::{needs_rewrite, rewrite_chunk, splice_extent};
+use crate::data::{BlockPart, create_zeros, split_into_chunks};
 use crate::items::{Change, Value};
 use crate::keys::parse_item_key;
 use crate::operation_log::Step;
 use crate::operations::loader::Load;
 use crate::{Blocked, Operation};
 
-const CHUNK_SIZE: u64 = CHUNK_BYTES as u64;
 /// A miss on any chunk but a file's first loads the items of this many chunks.
 const CHUNK_LOAD_COUNT: usize = 64;
 const SEQUENTIAL_CHUNK_LOAD_COUNT: usize = 1024;
 
-/// The index of each chunk that the file range `bytes` overlaps, with the part of that chunk.
-pub fn split_into_chunks(bytes: Range<u64>) -> impl Iterator<Item = (u64, Range<usize>)> {
-    let chunk_indexes =
-        if bytes.is_empty() { 0..0 } else { bytes.start / CHUNK_SIZE..bytes.end.div_ceil(CHUNK_SIZE) };
-    chunk_indexes.map(move |chunk_index| (chunk_index, clip_to_chunk(&bytes, chunk_index)))
-}
-
-/// The part of the file range `bytes` that lies in a chunk, relative to the start of that chunk.
-pub fn clip_to_chunk(bytes: &Range<u64>, chunk_index: u64) -> Range<usize> {
-    let clip_offset = |offset: u64| offset.saturating_sub(chunk_index * CHUNK_SIZE).min(CHUNK_SIZE) as usize;
-    clip_offset(bytes.start)..clip_offset(bytes.end)
-}
-
 impl Operation<'_> {
     /// Returns slices whose concatenation is the range `bytes` of a file. Copies nothing. Sequential reads start readahead.
     pub fn read_data(&mut self, inode: InodeNumber, bytes: Range<u64>) -> Result<Vec<Bytes>, Blocked> {
-        // Most files are read whole with one call, and would displace the positions of large files.
-        let is_tracked = !bytes.is_empty() && (bytes.start > 0 || bytes.end >= CHUNK_SIZE);
-        let readahead_indexes =
-            is_tracked.then(|| self.shared.data.record_read(inode, bytes.clone())).flatten();
+        let readahead_indexes = self.shared.data.record_read(inode, bytes.clone());
         let is_sequential = bytes.start == 0 || readahead_indexes.is_some();
         let load_count = if is_sequential { SEQUENTIAL_CHUNK_LOAD_COUNT } else { CHUNK_LOAD_COUNT };
         self.start_readahead(inode, readahead_indexes.unwrap_or_default());

@@ -5,15 +5,15 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, stream};
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockError, BlockId, Chunk, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_format::{BlockError, Chunk, InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ClientLockMessage, View};
 use logmerge_runtime::HashSet;
-use tokio::time::Instant;
 
 use crate::contexts::{OperationId, UnlockedTime};
 use crate::data::{BlockPart, LoadedBlocks};
 use crate::items::{CacheGrowth, Change, Shard, ViewSlot, choose_newer_time, validate_value};
 use crate::keys::{get_required_range, get_required_scan_range};
+use crate::reader::compute_scan_readahead;
 use crate::shards::ShardRequest;
 use crate::shared::Shared;
 use crate::state::State;
@@ -21,12 +21,6 @@ use crate::{ClientError, ViewReader};
 
 /// Loads of one operation that run concurrently.
 const LOAD_CONCURRENCY: usize = 64;
-/// A scan reads ahead by this much for each item that it is to return.
-const READAHEAD_BYTES_PER_ITEM: usize = 48;
-const MAX_SCAN_READAHEAD_BYTES: usize = 1 << 20;
-/// Missing blocks that one operation remembers.
-const MAX_MISSING_BLOCKS: usize = 256;
-const MIN_MISSING_BLOCK_RETRIES: u32 = 8;
 
 pub(crate) enum Load {
     Item(Key, Arc<ViewSlot>),
@@ -63,7 +57,7 @@ impl Shared {
         range: &KeyRange,
         limit: usize,
     ) -> Result<Vec<(Key, Bytes)>, BlockError> {
-        let readahead_bytes = limit.saturating_mul(READAHEAD_BYTES_PER_ITEM).min(MAX_SCAN_READAHEAD_BYTES);
+        let readahead_bytes = compute_scan_readahead(limit);
         let mut cursor = ViewReader::new(&self.nodes, view).open_cursor(range, readahead_bytes).await?;
         let mut items = Vec::new();
         while items.len() < limit
@@ -286,61 +280,5 @@ impl Shared {
             state.items.record_cache_growth(insert(&mut shard, state.process.tick()));
         }
         is_current
-    }
-}
-
-/// Decides whether a failed read is repeated.
-#[derive(Default)]
-pub(crate) struct ReadRetries {
-    /// The blocks that were not found, each with the time of its first failure.
-    missing_blocks: Vec<(BlockId, Instant)>,
-    /// The time and the `failure_count` of the first of the latest consecutive `BadSector` errors.
-    first_bad_sector: Option<(Instant, u32)>,
-    failure_count: u32,
-}
-
-impl ReadRetries {
-    fn find_first_failure(&self, id: BlockId) -> Option<Instant> {
-        self.missing_blocks.iter().find(|missing| missing.0 == id).map(|missing| missing.1)
-    }
-
-    /// A block that is missing for the first time was probably freed by a merge.
-    pub fn is_stale_view(&self, error: &BlockError) -> bool {
-        matches!(error, BlockError::NotFound(id) if self.find_first_failure(*id).is_none())
-    }
-
-    /// Waits for unavailable stores without a limit, and for one lease for a live block that is missing or has a bad sector.
-    pub async fn wait_for_retry(&mut self, shared: &Shared, error: BlockError) -> Result<(), ClientError> {
-        let first_bad_sector = self.first_bad_sector.take();
-        let is_retryable = match error {
-            BlockError::BadSector(_) => {
-                let (time, failure_count) = *self
-                    .first_bad_sector
-                    .insert(first_bad_sector.unwrap_or((Instant::now(), self.failure_count)));
-                self.failure_count < failure_count + MIN_MISSING_BLOCK_RETRIES
-                    || time.elapsed() < shared.settings().lease
-            }
-            BlockError::NotFound(id) => {
-                let Some(first_failure) = self.find_first_failure(id) else {
-                    self.missing_blocks.truncate(MAX_MISSING_BLOCKS - 1);
-                    self.missing_blocks.insert(0, (id, Instant::now()));
-                    return Ok(());
-                };
-                // The count ensures that a pause of this process does not use up the retries.
-                self.failure_count < MIN_MISSING_BLOCK_RETRIES
-                    || first_failure.elapsed() < shared.settings().lease
-            }
-            BlockError::Unavailable(_) => true,
-            BlockError::Corrupt { .. } => false,
-        };
-        if !is_retryable {
-            return Err(error.into());
-        }
-        self.failure_count += 1;
-        if self.failure_count.is_power_of_two() && self.failure_count >= MIN_MISSING_BLOCK_RETRIES {
-            tracing::warn!(%error, failure_count = self.failure_count, "read failed; retrying");
-        }
-        shared.sleep_before_retry(self.failure_count - 1).await;
-        Ok(())
     }
 }

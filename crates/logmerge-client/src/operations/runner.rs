@@ -20,8 +20,9 @@ use super::attempts::{Blocker, Body};
 use crate::contexts::{OperationContext, OperationId};
 use crate::data::LoadedBlocks;
 use crate::operations::background::is_in_background;
-use crate::operations::loader::{Load, ReadRetries};
+use crate::operations::loader::Load;
 use crate::operations::parallel_attempt::ParallelOutcome;
+use crate::reader::ReadRetries;
 use crate::shared::Shared;
 use crate::state::{Lifecycle, State};
 use crate::{BacklogPolicy, ClientError, Operation};
@@ -273,7 +274,7 @@ impl<'a> Runner<'a> {
                         }
                         state.answer_revocations();
                     }
-                    self.read_retries.wait_for_retry(self.shared, error).await?;
+                    self.read_retries.wait_for_retry(self.shared.transport.environment(), error).await?;
                 }
                 result => {
                     self.first_load_failure_time = None;

@@ -3,25 +3,15 @@
 //! The second file of one directory that needs a load also starts the same load for the following files whose locks are
 //! held. No operation needs their results, so their errors are ignored.
 
-use logmerge_format::{CHUNK_BYTES, Chunk, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::LockMode;
 
 use crate::Operation;
-use crate::data::DataCache;
 use crate::items::Changes;
 use crate::keys::parse_item_key;
 use crate::operations::loader::Load;
 
 const MAX_SIBLING_COUNT: usize = 63;
-
-impl DataCache {
-    /// Reads the blocks of a file's first chunk, unless the file is large and so has readahead of its own.
-    pub fn start_file_readahead(&self, chunk: &Chunk) {
-        if chunk.length_bytes() < CHUNK_BYTES {
-            chunk.list_blocks().iter().for_each(|block| self.start_readahead(block.reference));
-        }
-    }
-}
 
 impl Operation<'_> {
     /// Call it after requesting a load for `key`, or for its blocks. Only an inode item or a first chunk has an effect.

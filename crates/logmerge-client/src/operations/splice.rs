@@ -5,17 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 use logmerge_format::{CHUNK_BYTES, Chunk, Extent};
 
+use crate::data::create_zeros;
+
 /// Adjacent extents in memory are copied into one up to this length.
 const MAX_JOINED_BYTES: usize = 4 << 10;
 /// A chunk is rewritten at one block more, so 16 small overwrites share the cost of one rewrite.
 const MAX_BLOCK_COUNT: usize = 17;
 /// Appends of any length stay within it, since two adjacent extents are longer than `MAX_JOINED_BYTES`.
 const MAX_EXTENT_COUNT: usize = 2 * CHUNK_BYTES / MAX_JOINED_BYTES;
-
-pub(super) fn create_zeros(length: usize) -> Bytes {
-    static ZEROS: [u8; CHUNK_BYTES] = [0; CHUNK_BYTES];
-    Bytes::from_static(&ZEROS[..length])
-}
 
 fn get_memory_contents(extent: &Extent) -> Option<Bytes> {
     match extent {

@@ -15,6 +15,7 @@ mod permissions;
 mod read_costs;
 mod refusals;
 mod replays;
+mod snapshot_reads;
 mod suspended_futures;
 mod threads;
 
