@@ -4,6 +4,7 @@ mod diagnosis;
 mod quotas;
 mod recovery;
 mod replay_guard;
+mod snapshots;
 mod stop_check;
 mod upgrade;
 

@@ -34,6 +34,10 @@ define_id! {
     TreeId(u64)
 }
 define_id! {
+    /// A snapshot of the file system. A later one has a higher id.
+    SnapshotId(u64)
+}
+define_id! {
     /// One execution of a merge task or of a splice.
     AttemptId(u64)
 }

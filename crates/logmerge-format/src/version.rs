@@ -30,6 +30,8 @@ impl Version {
     pub const LOAD_REPORTS: Self = Self(5);
     /// Stores return masked leaves, and a leaf delta may remove its leaf's first item.
     pub const MASKED_LEAVES: Self = Self(5);
+    /// The file system may have snapshots.
+    pub const SNAPSHOTS: Self = Self(5);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(5);
 

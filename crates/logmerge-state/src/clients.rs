@@ -341,7 +341,7 @@ impl ClusterState {
     fn list_freed_extents(&self, record: &CommitRecord) -> Vec<BlockRef> {
         let needs_free = |block: &BlockRef| {
             block.id.segment_id >= self.round.discard_segment_end
-                || self.ledger.get_live_block_kind(block.id).is_some()
+                || self.ledger.get_current_block_kind(block.id).is_some()
         };
         record.released_blocks.iter().copied().filter(needs_free).collect()
     }

@@ -145,6 +145,7 @@ impl ClusterState {
         let addresses = self.server_addresses.iter().map(|address| xxh3_64_with_seed(address.as_bytes(), 0));
         let hash = extend_hash(self.digests.output_hash, counters.into_iter().chain(groups).chain(addresses));
         let hash = extend_hash(hash, Some(self.quotas.by_id().len() as u64).filter(|count| *count > 0));
+        let hash = extend_hash(hash, self.list_snapshot_digest_numbers());
         self.digests.recorded_digest = extend_hash(hash, self.usage.list_digest_numbers());
         self.digests.recorded_index = self.applied_index;
         self.digests.recorded_digest

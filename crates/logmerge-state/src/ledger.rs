@@ -5,14 +5,15 @@
 //!    version shows dead is dead in every later one (I7).
 //! 3. A sealed segment without live blocks has no record, and neither has a batch without open segments.
 //! 4. Callers check a whole command with `check_writes` and `check_frees` before they change anything.
+//! 5. A freed block stays live for as long as a snapshot has it: see `retention.rs`.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use logmerge_format::{
-    AttemptId, BlockId, BlockRef, ClientId, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId, StoreId,
-    VariantSince,
+    AttemptId, BlockId, BlockRef, ClientId, FieldSince, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId,
+    StoreId, VariantSince,
 };
 pub use logmerge_rpc::messages::SegmentKind;
 use logmerge_rpc::messages::{
@@ -20,6 +21,9 @@ use logmerge_rpc::messages::{
 };
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
+
+use crate::BLOCK_OVERHEAD_BYTES;
+use crate::retention::{BlockSet, Retention, SnapshotRange};
 
 /// One bit for each segment of a batch.
 type SegmentMask = u16;
@@ -73,6 +77,8 @@ pub struct Ledger {
     version: u64,
     /// The batch index and segments of the changes up to `version`.
     recent_changes: Vector<(u64, SegmentMask)>,
+    #[serde(with = "FieldSince::<5>")]
+    pub(crate) retention: Retention,
     /// Empty between commands.
     #[serde(skip)]
     freed_segments: Vec<SegmentId>,
@@ -99,6 +105,11 @@ impl Ledger {
         self.live_bytes
     }
 
+    /// Returns the lengths of the live blocks that are not retained for snapshots.
+    pub fn get_current_bytes(&self) -> u64 {
+        self.live_bytes - self.retention.length_bytes()
+    }
+
     pub fn live_block_count(&self) -> u64 {
         self.live_block_count
     }
@@ -120,6 +131,19 @@ impl Ledger {
     pub fn get_live_block_kind(&self, block_id: BlockId) -> Option<SegmentKind> {
         let segment = self.segments.get(&block_id.segment_id)?;
         segment.live_blocks.contains(block_id.block_index).then_some(segment.kind)
+    }
+
+    /// Like [`Self::get_live_block_kind`], but `None` for a block that is retained for snapshots.
+    pub fn get_current_block_kind(&self, block_id: BlockId) -> Option<SegmentKind> {
+        self.get_live_block_kind(block_id).filter(|_| !self.retention.is_retained(block_id))
+    }
+
+    /// Starts a total that earlier cluster versions lack.
+    pub(super) fn count_main_tree_bytes(&mut self) {
+        let segments = self.segments.values().filter(|segment| segment.kind == SegmentKind::Merge);
+        let sizes =
+            segments.map(|segment| segment.live_bytes + segment.live_blocks.len() * BLOCK_OVERHEAD_BYTES);
+        self.retention.main_tree_bytes = Some(sizes.sum());
     }
 
     /// `segment_count` is clamped to between 1 and [`BATCH_SEGMENTS`].
@@ -202,14 +226,19 @@ impl Ledger {
             self.live_bytes += write.length_bytes;
             self.live_block_count += segment.live_blocks.insert_range(write.block_indexes.clone());
             segment.live_blocks.optimize();
+            let first_block_id =
+                BlockId { segment_id: write.segment_id, block_index: write.block_indexes.start };
+            let stored_bytes = write.length_bytes + write.block_indexes.len() as u64 * BLOCK_OVERHEAD_BYTES;
+            self.retention.record_publication(kind, first_block_id, stored_bytes);
             self.record_change(locate_segment(write.segment_id));
         }
     }
 
-    /// Checks that `blocks` are distinct live blocks of `kind`.
+    /// Checks that `blocks` are distinct current blocks of `kind`.
     pub fn check_frees(&self, kind: SegmentKind, blocks: &[BlockRef]) -> Result<(), String> {
         visit_by_segment(blocks, |segment_id, blocks| {
-            if let Some(block) = blocks.iter().find(|block| self.get_live_block_kind(block.id) != Some(kind))
+            if let Some(block) =
+                blocks.iter().find(|block| self.get_current_block_kind(block.id) != Some(kind))
             {
                 return Err(format!(
                     "freed block is not a live block of its kind (kind={kind:?}, id={:?})",
@@ -220,13 +249,13 @@ impl Ledger {
                 return Err(format!("block is freed twice (id={:?})", pair[0].id));
             }
             let Segment { live_bytes, live_blocks, .. } = &self.segments[&segment_id];
-            let freed_bytes = sum_lengths(blocks);
-            if freed_bytes > *live_bytes
-                || (blocks.len() as u64 == live_blocks.len() && freed_bytes < *live_bytes)
-            {
+            let retained = self.retention.get_retained_blocks(segment_id);
+            let (freed_bytes, current_bytes) = (sum_lengths(blocks), live_bytes - retained.length_bytes);
+            let is_last_free = blocks.len() as u64 == live_blocks.len() - retained.indexes.len();
+            if freed_bytes > current_bytes || (is_last_free && freed_bytes < current_bytes) {
                 return Err(format!(
                     "freed lengths differ from the published ones (segment_id={segment_id}, \
-                     freed_bytes={freed_bytes}, live_bytes={live_bytes})"
+                     freed_bytes={freed_bytes}, current_bytes={current_bytes})"
                 ));
             }
             Ok(())
@@ -236,29 +265,72 @@ impl Ledger {
     /// Frees `blocks`, which passed [`Self::check_frees`].
     pub fn free_blocks(&mut self, blocks: &[BlockRef]) {
         visit_by_segment(blocks, |segment_id, blocks| {
-            let block_indexes = blocks.iter().map(|block| block.id.block_index).collect();
-            self.remove_live_blocks(segment_id, &block_indexes, sum_lengths(blocks))
+            let kind = self.segments[&segment_id].kind;
+            let mut remaining_blocks = blocks;
+            while let Some(first_block) = remaining_blocks.first() {
+                // Later blocks are in fewer snapshots.
+                let snapshots = self.retention.find_snapshots(kind, first_block.id);
+                let block_count = remaining_blocks
+                    .partition_point(|block| self.retention.find_snapshots(kind, block.id) == snapshots);
+                let blocks =
+                    remaining_blocks.split_off(..block_count).expect("block_count is within the slice");
+                let indexes = blocks.iter().map(|block| block.id.block_index).collect();
+                self.free_or_retain_blocks(
+                    segment_id,
+                    &BlockSet { indexes, length_bytes: sum_lengths(blocks) },
+                    snapshots,
+                );
+            }
         })
     }
 
-    /// Has no effect unless all the blocks are live, so it can be repeated.
+    /// Has no effect unless all the blocks are current, so it can be repeated. Only their total length is known, so all are retained
+    /// for the snapshots that have the oldest.
     pub fn free_leaked_blocks(
         &mut self,
         LeakedBlocks { segment_id, block_indexes, length_bytes }: &LeakedBlocks,
     ) {
+        let retained = self.retention.get_retained_blocks(*segment_id);
         if let Some(segment) = self.segments.get(segment_id)
             && block_indexes.is_subset(&segment.live_blocks)
-            && *length_bytes <= segment.live_bytes
+            && block_indexes.is_disjoint(&retained.indexes)
+            && *length_bytes <= segment.live_bytes - retained.length_bytes
         {
-            self.remove_live_blocks(*segment_id, block_indexes, *length_bytes);
+            let oldest_id =
+                block_indexes.min().map(|block_index| BlockId { segment_id: *segment_id, block_index });
+            let snapshots =
+                oldest_id.and_then(|block_id| self.retention.find_snapshots(segment.kind, block_id));
+            let blocks = BlockSet { indexes: block_indexes.clone(), length_bytes: *length_bytes };
+            self.free_or_retain_blocks(*segment_id, &blocks, snapshots);
+        }
+    }
+
+    fn free_or_retain_blocks(
+        &mut self,
+        segment_id: SegmentId,
+        blocks: &BlockSet,
+        snapshots: Option<SnapshotRange>,
+    ) {
+        self.retention.record_free(self.segments[&segment_id].kind, segment_id, blocks, snapshots);
+        if snapshots.is_none() {
+            self.remove_live_blocks(segment_id, blocks);
+        }
+    }
+
+    /// Frees the blocks that only deleted snapshots have, in at most `segment_count` segments.
+    pub(super) fn reclaim_blocks(&mut self, segment_count: u32) {
+        for _ in 0..segment_count {
+            let Some((segment_id, blocks)) = self.retention.reclaim_next_segment() else { return };
+            if !blocks.indexes.is_empty() {
+                self.remove_live_blocks(segment_id, &blocks);
+            }
         }
     }
 
     fn remove_live_blocks(
         &mut self,
         segment_id: SegmentId,
-        block_indexes: &RoaringBitmap,
-        length_bytes: u64,
+        BlockSet { indexes: block_indexes, length_bytes }: &BlockSet,
     ) {
         let segment = self.segments.get_mut(&segment_id).expect("the caller has found the segment");
         segment.live_blocks -= block_indexes;
@@ -329,6 +401,7 @@ impl Ledger {
         if is_empty && self.get_writer(segment_id).is_none() {
             // The length of leaked blocks is not verified, so it may have left bytes.
             self.live_bytes -= self.segments.remove(&segment_id).map_or(0, |segment| segment.live_bytes);
+            self.retention.remove_births(segment_id);
             self.freed_segments.push(segment_id);
         }
     }
@@ -348,6 +421,31 @@ impl Ledger {
     ) -> impl Iterator<Item = (SegmentKind, SegmentState)> {
         let segments = self.segments.range(SegmentId(ids.start)..SegmentId(ids.end));
         segments.map(|(&segment_id, segment)| (segment.kind, self.get_segment_state(segment_id)))
+    }
+
+    /// Like [`Self::iterate_published_segments`], without the blocks that are retained for snapshots.
+    pub fn iterate_current_segments(
+        &self,
+        ids: Range<u64>,
+    ) -> impl Iterator<Item = (SegmentKind, SegmentState)> {
+        self.iterate_published_segments(ids).map(|(kind, mut segment)| {
+            let retained = self.retention.get_retained_blocks(segment.segment_id);
+            segment.live_blocks -= retained.indexes;
+            segment.live_bytes -= retained.length_bytes;
+            (kind, segment)
+        })
+    }
+
+    /// Yields the segments in `ids` that have retained blocks, with only those. Deleted snapshots count until they are reclaimed.
+    pub fn iterate_retained_segments(
+        &self,
+        ids: Range<u64>,
+    ) -> impl Iterator<Item = (SegmentKind, SegmentState)> {
+        self.iterate_published_segments(ids).filter_map(|(kind, segment)| {
+            let BlockSet { indexes, length_bytes } = self.retention.get_retained_blocks(segment.segment_id);
+            (!indexes.is_empty())
+                .then_some((kind, SegmentState { live_blocks: indexes, live_bytes: length_bytes, ..segment }))
+        })
     }
 
     pub fn iterate_segment_sizes(&self, block_overhead_bytes: u64) -> impl Iterator<Item = (SegmentId, u64)> {

@@ -22,9 +22,11 @@ mod log_index;
 mod placement;
 mod quotas;
 mod recovery;
+mod retention;
 mod round;
 mod shard_map;
 mod shard_servers;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 mod trees;
@@ -66,6 +68,7 @@ pub use self::round::{
 pub use self::shard_map::ShardLayout;
 pub use self::shard_map::build_next_map;
 pub use self::shard_servers::ShardServers;
+pub use self::snapshots::{ScheduleState, Snapshot, SnapshotCommand, SnapshotSpec, Snapshots};
 pub use self::trees::{Cut, LogTree, MergeInput, TreeTotals};
 pub use self::usage::{MAX_OWNER_COUNT, UsageCommand, UsageCorrection, UsageTotals};
 pub use self::witnesses::WitnessSet;
@@ -183,6 +186,9 @@ pub enum Command {
     /// Output: `Done`.
     #[serde(with = "VariantSince::<5>")]
     Quota(QuotaCommand),
+    /// Output: `Done`.
+    #[serde(with = "VariantSince::<5>")]
+    Snapshot(SnapshotCommand),
 }
 
 impl Command {
@@ -256,6 +262,8 @@ pub struct ClusterState {
     intents: intents::IntentLogs,
     #[serde(with = "FieldSince::<5>")]
     pub quotas: Quotas,
+    #[serde(with = "FieldSince::<5>")]
+    pub snapshots: Snapshots,
 }
 
 impl StateMachine for ClusterState {
@@ -301,6 +309,9 @@ impl StateMachine for ClusterState {
 
     fn raise_version(&mut self, version: Version) {
         let has_uncounted_inodes = self.version < Version::USAGE && self.commit_count() > 0;
+        if self.version < Version::SNAPSHOTS && version >= Version::SNAPSHOTS {
+            self.ledger.count_main_tree_bytes();
+        }
         self.version = self.version.max(version);
         if has_uncounted_inodes {
             self.reset_usage();
@@ -413,6 +424,7 @@ impl ClusterState {
             Command::SetServerAddresses(addresses) => self.server_addresses = Arc::new(addresses),
             Command::Usage(command) => self.apply_usage_command(command)?,
             Command::Quota(command) => self.apply_quota_command(command)?,
+            Command::Snapshot(command) => self.apply_snapshot_command(command)?,
             Command::FinishBlockVerification => self.needs_block_verification = false,
         }
         Ok(Output::Done)

@@ -10,6 +10,7 @@
 //! 4. A refused command changes nothing.
 //! 5. Only an administrator discards a lost node. Tasks skip a discarded log node, and a discarded main tree node
 //!    is pruned before the next plan.
+//! 6. No round takes a cut after that of a pending snapshot.
 
 use std::sync::Arc;
 
@@ -203,6 +204,11 @@ fn record_plan(
             "cut is not unretired, or another round is running (cut_number={cut_number}, current={current_number:?})"
         ));
     }
+    if let Some(limit) = state.snapshots.find_first_pending_cut().filter(|limit| *limit < cut_number) {
+        return Err(format!(
+            "round crosses a snapshot (cut_number={cut_number}, snapshot_cut_number={limit})"
+        ));
+    }
     let round = state.round.progress.round.get_or_insert(RoundProgress { cut_number, ..Default::default() });
     round.planned_tasks = round.spliced_tasks + task_count;
     if round.spliced_tasks == 0 {
@@ -267,10 +273,11 @@ fn replace_main_root(
     }
     ledger.check_frees(SegmentKind::Merge, &record.freed_blocks)?;
     ledger.free_blocks(&record.freed_blocks);
-    // I9: the live bytes change by exactly as much as the reachable bytes.
+    // I9: the current bytes change by exactly as much as the reachable bytes.
     let [old_bytes, new_bytes] =
         [record.old_root, record.new_root].map(|root| root.map_or(0, |root| root.stored_bytes));
-    let ledger_change_bytes = i128::from(ledger.live_bytes()) - i128::from(state.ledger.live_bytes());
+    let ledger_change_bytes =
+        i128::from(ledger.get_current_bytes()) - i128::from(state.ledger.get_current_bytes());
     let tree_change_bytes = i128::from(new_bytes) - i128::from(old_bytes) + i128::from(leaked_bytes);
     if ledger_change_bytes != tree_change_bytes {
         return Err(format!(
@@ -287,7 +294,7 @@ fn replace_main_root(
 
 fn discard_nodes(state: &mut ClusterState, lost_nodes: Vec<LostNode>) {
     for lost in lost_nodes {
-        let nodes = match state.ledger.get_live_block_kind(lost.node.block.id) {
+        let nodes = match state.ledger.get_current_block_kind(lost.node.block.id) {
             Some(SegmentKind::Log(_)) => {
                 state.round.discard_segment_end = state.ledger.get_next_segment_id();
                 &mut state.round.discarded_log_nodes

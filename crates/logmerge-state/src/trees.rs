@@ -245,7 +245,7 @@ impl ClusterState {
         needs_cut
     }
 
-    fn make_cut(&mut self) {
+    pub(super) fn make_cut(&mut self) {
         if self.has_uncut_trees() {
             let (first_tree_id, last_tree_id) =
                 (self.trees.last_finalized_tree_id.0 + 1, self.trees.last_tree_id);
@@ -310,5 +310,6 @@ impl ClusterState {
         }
         let (raft_index, first_tree_id, last_tree_id) = (self.applied_index, first_tree_id.0, last_tree_id.0);
         tracing::info!(target: EVENT_TARGET, event = "retire", raft_index, cut_number, first_tree_id, last_tree_id);
+        self.mark_retired_snapshots_merged();
     }
 }

@@ -19,7 +19,7 @@ use std::sync::Arc;
 
 use futures::future::BoxFuture;
 use logmerge_btree::NodeReader;
-use logmerge_rpc::messages::ServerRequest;
+use logmerge_rpc::messages::{ClientMessage, CommitAnswer, ServerRequest};
 use logmerge_rpc::{ServerClient, Transport};
 use logmerge_store::BlockClient;
 use parking_lot::RwLock;
@@ -84,10 +84,22 @@ impl Client {
             supervisor.spawn_task("orphan_sweeps", run_orphan_sweeps(shared.clone()));
             supervisor.spawn_task("lock_confirmations", run_lock_confirmations(shared.clone()));
             supervisor.spawn_task("inode_events", run_inode_events(shared.clone()));
+            supervisor.spawn_task("commit_requests", answer_commit_requests(shared.clone()));
             shared.wait_until(|state| state.session.client_id()).await?;
             supervisor.spawn_task("node_reports", run_node_reports(shared.clone()));
             Ok(Self::new(shared, supervisor.into_tasks()))
         })
+    }
+}
+
+/// Commits for a snapshot. An answer that is lost with its stream is requested again.
+async fn answer_commit_requests(shared: Arc<Shared>) {
+    loop {
+        shared.signals.commit_requested.notified().await;
+        let Some(nonce) = shared.state.lock().process.commit_request_nonce.take() else { continue };
+        let handle = shared.state.lock().start_commit();
+        let is_complete = handle.wait_for_commit().await.is_ok();
+        shared.state.lock().send(ClientMessage::AnswerCommitRequest(CommitAnswer { nonce, is_complete }));
     }
 }
 

@@ -39,6 +39,8 @@ pub(crate) struct ProcessState {
     pub refusals: Vec<Refusal>,
     /// Of the latest request for a sweep that has not started.
     pub sweep_permit: Option<SweepPermit>,
+    /// Of the leader's latest `RequestCommit`, until its commit starts.
+    pub commit_request_nonce: Option<u64>,
     pub earlier_answers: EarlierAnswers,
     pub replay_gate: ReplayGate,
     pub open_inodes: OpenInodes,

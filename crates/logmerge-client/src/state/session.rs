@@ -153,6 +153,10 @@ impl State {
                 self.process.sweep_permit = Some(permit);
                 self.signals.sweep_requested.notify_one()
             }
+            ServerMessage::RequestCommit(nonce) => {
+                self.process.commit_request_nonce = Some(nonce);
+                self.signals.commit_requested.notify_one()
+            }
             ServerMessage::SweepPermitChecked { request_id, is_valid } => {
                 if let Some(PendingRequest::SweepPermit(reply)) = self.remove_request(request_id) {
                     reply.send(is_valid).ok();

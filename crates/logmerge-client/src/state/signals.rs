@@ -14,6 +14,8 @@ pub(crate) struct Signals {
     pub sync_needed: Notify,
     pub probe_received: Notify,
     pub sweep_requested: Notify,
+    /// The leader has sent `RequestCommit`.
+    pub commit_requested: Notify,
     pub confirmation_requested: Notify,
     /// Holds at most one entry for each revocation, lease expiry and fence.
     pub invalidations: mpsc::UnboundedSender<Invalidation>,
@@ -27,6 +29,7 @@ impl Signals {
             advisory_locks_changed,
             commit_needed,
             sweep_requested,
+            commit_requested: Notify::new(),
             sync_needed: Notify::new(),
             probe_received: Notify::new(),
             confirmation_requested: Notify::new(),

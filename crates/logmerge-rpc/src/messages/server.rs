@@ -117,6 +117,9 @@ pub enum ServerRequest {
     GetLoad(LoadQuery),
     #[serde(with = "VariantSince::<5>")]
     Quota(super::QuotaRequest),
+    /// Answered by `Snapshot`.
+    #[serde(with = "VariantSince::<5>")]
+    Snapshot(super::SnapshotRequest),
 }
 
 /// Identifies a client even to a cluster that has been restored since, and has issued its id again.
@@ -187,6 +190,8 @@ pub enum ServerResponse {
     Load(Box<LoadSummary>),
     #[serde(with = "VariantSince::<5>")]
     Quotas(Vec<super::QuotaStatus>),
+    #[serde(with = "VariantSince::<5>")]
+    Snapshot(super::SnapshotResponse),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

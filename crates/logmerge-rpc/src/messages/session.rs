@@ -143,6 +143,16 @@ pub enum ClientMessage {
     Intent(ClientIntentMessage),
     #[serde(with = "VariantSince::<5>")]
     Quota(ClientQuotaMessage),
+    #[serde(with = "VariantSince::<5>")]
+    AnswerCommitRequest(CommitAnswer),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommitAnswer {
+    /// Of the `RequestCommit`.
+    pub nonce: u64,
+    /// False if a replay has dropped some of the operations.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -225,6 +235,10 @@ pub enum ServerMessage {
     Intent(ServerIntentMessage),
     #[serde(with = "VariantSince::<5>")]
     Quota(ServerQuotaMessage),
+    /// Asks the client to commit every completed operation, and then to send `AnswerCommitRequest` with this nonce. It is repeated on
+    /// each new stream.
+    #[serde(with = "VariantSince::<5>")]
+    RequestCommit(u64),
 }
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));

@@ -7,7 +7,7 @@ use logmerge_rpc::messages::RewritePolicy;
 use logmerge_runtime::Settings;
 
 use crate::ClusterState;
-use crate::session::compute_merge_reserve;
+use crate::session::{compute_claimed_bytes, compute_merge_reserve};
 
 /// A round takes no further cut once it has this many trees or bytes. The limits bound the planner's memory and
 /// the time until the first trees retire.
@@ -26,14 +26,26 @@ pub(super) const MAX_TASK_FAILURES: u32 = 5;
 pub(super) const MAX_RUNNING_ATTEMPTS: usize = 4;
 
 fn compute_free_bytes(state: &ClusterState) -> u64 {
-    state.get_capacity_bytes().saturating_sub(state.get_used_bytes())
+    state.get_capacity_bytes().saturating_sub(compute_claimed_bytes(state))
 }
 
 /// Returns the last cut of the round to run now, if any.
 pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
-    if state.is_merge_paused() || !state.has_due_cuts() {
+    // The round of a scheduled snapshot may have no due cut.
+    (state.has_due_cuts() || state.round.get_cut_number().is_some()).then(|| select_last_cut(state))?
+}
+
+/// Returns the last cut of a round that takes the place of a routine cut and its round, so that a scheduled snapshot adds neither.
+pub(super) fn select_snapshot_round(state: &ClusterState) -> Option<u64> {
+    let is_last_cut = state.snapshots.find_first_pending_cut() == Some(state.last_cut_number());
+    select_last_cut(state).filter(|cut_number| is_last_cut && *cut_number == state.last_cut_number())
+}
+
+fn select_last_cut(state: &ClusterState) -> Option<u64> {
+    if state.is_merge_paused() {
         return None;
     }
+    let max_cut_number = state.snapshots.find_first_pending_cut().unwrap_or(u64::MAX);
     // Trees are freed only when their round ends, so their main tree copies must fit beside them.
     let max_stored_bytes = compute_free_bytes(state) / 2;
     let (mut tree_count, mut item_bytes, mut stored_bytes) = (0, 0u64, 0u64);
@@ -44,7 +56,7 @@ pub(super) fn select_round(state: &ClusterState) -> Option<u64> {
             && (tree_count == 0 || stored_bytes <= max_stored_bytes);
         tree_count += cut.totals.tree_count;
         item_bytes = item_bytes.saturating_add(cut.totals.item_bytes);
-        has_capacity
+        has_capacity && cut.cut_number <= max_cut_number
     });
     state.round.get_cut_number().or_else(|| cuts.last().map(|cut| cut.cut_number))
 }
@@ -83,13 +95,13 @@ pub(super) fn should_save_traffic(state: &ClusterState, settings: &Settings) -> 
     let store_seconds =
         state.cluster_map().store_addresses.len() as f64 * settings.merge_interval.as_secs_f64();
     state.unmerged_totals().stored_bytes as f64 >= store_seconds * BUSY_STORE_ITEM_BYTES_PER_SECOND
-        && state.get_used_bytes() <= state.get_capacity_bytes() / 2
+        && compute_claimed_bytes(state) <= state.get_capacity_bytes() / 2
         && state.get_backlog_status().index_bytes <= settings.log_index_limit.as_u64() / 16
 }
 
 /// The policy while [`should_save_traffic`] holds. With either one, removed items take at most a quarter of the capacity.
 pub(super) fn select_busy_rewrite_policy(state: &ClusterState, version: Version) -> RewritePolicy {
-    if version >= Version::MASKED_LEAVES && state.get_used_bytes() <= state.get_capacity_bytes() / 3 {
+    if version >= Version::MASKED_LEAVES && compute_claimed_bytes(state) <= state.get_capacity_bytes() / 3 {
         RewritePolicy::MinimizeWrites(())
     } else {
         RewritePolicy::SaveWrites
@@ -104,7 +116,8 @@ pub(super) fn is_reserve_in_use(state: &ClusterState) -> bool {
 /// trees. The other half of the reserve covers splices, and freed blocks that the stores have not dropped yet.
 pub(super) fn compute_space_budget(state: &ClusterState) -> u64 {
     let reserve_bytes = compute_merge_reserve(state.get_capacity_bytes());
-    let committed_bytes = state.get_used_bytes() + state.unmerged_totals().written_bytes + reserve_bytes;
+    let committed_bytes =
+        compute_claimed_bytes(state) + state.unmerged_totals().written_bytes + reserve_bytes;
     reserve_bytes.min(compute_free_bytes(state)) / 2
         + state.get_capacity_bytes().saturating_sub(committed_bytes) / 4
 }

@@ -22,7 +22,7 @@ use super::dispatcher::Dispatcher;
 use super::input_count::count_unspliced_items;
 use super::policy::{
     Timeouts, compute_task_interval, is_reserve_in_use, plan_retirement, select_busy_rewrite_policy,
-    select_round, should_save_traffic,
+    select_round, select_snapshot_round, should_save_traffic,
 };
 use super::splicer::Splicer;
 use super::task_table::{Pacing, TaskTable};
@@ -152,13 +152,17 @@ impl RoundRunner {
             let (can_cut, has_cuts) = self.leadership.read(|state| {
                 (state.unmerged_totals().tree_count > 0 && !state.is_merge_paused(), state.has_due_cuts())
             });
+            let mut snapshot_round = None;
             if Instant::now() >= self.next_cut_time || (is_requested && !has_cuts) {
                 self.next_cut_time = Instant::now() + self.settings.merge_interval.max(tick_interval / 50);
-                if can_cut {
+                if !is_requested && !has_cuts {
+                    snapshot_round = self.leadership.read(select_snapshot_round);
+                }
+                if can_cut && snapshot_round.is_none() {
                     self.leadership.propose(Command::MakeCut).await?;
                 }
             }
-            if let Some(cut_number) = self.leadership.read(select_round) {
+            if let Some(cut_number) = snapshot_round.or_else(|| self.leadership.read(select_round)) {
                 let is_routine =
                     !is_requested && !has_cuts && !was_paused && !self.leadership.read(is_reserve_in_use);
                 return Ok(Round { cut_number, is_routine });

@@ -83,7 +83,7 @@ impl HeldViews {
             }),
             HeldViewRequest::Renew => HeldViewResponse::Done,
             HeldViewRequest::ReadSegments { first_segment_id } => {
-                let segments = view.state.ledger.iterate_published_segments(first_segment_id..u64::MAX);
+                let segments = view.state.ledger.iterate_current_segments(first_segment_id..u64::MAX);
                 HeldViewResponse::Segments(segments.take(MAX_RESPONSE_SEGMENTS).collect())
             }
             HeldViewRequest::Release => {

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use super::client_load::LoadReports;
 use super::health::{LagDetector, StoreHealth};
 use super::held_views::HeldViews;
+use super::snapshots::SnapshotJobs;
 use super::store_probe::count_writable_groups;
 use super::upgrade::NodeReports;
 use super::{Node, Roster, Witnesses};
@@ -42,6 +43,7 @@ pub(super) struct Leader {
     /// By server index.
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,
     pub held_views: Mutex<HeldViews>,
+    pub snapshot_jobs: SnapshotJobs,
     pub node_reports: Arc<Mutex<NodeReports>>,
     pub load_reports: Mutex<LoadReports>,
     pub start_time: Instant,
@@ -105,6 +107,7 @@ impl Leader {
                 merge_request.clone(),
             ),
             merge_scheduler: MergeScheduler::start(transport.clone(), witnesses, merge_request.clone(), disk),
+            snapshot_jobs: SnapshotJobs::new(&transport.environment().metrics),
             transport,
             server_index: node.server_index,
             leadership,

@@ -18,6 +18,7 @@ mod requests;
 mod roster;
 mod shard_server;
 mod slow_leader;
+mod snapshots;
 mod status;
 mod store_probe;
 mod threads;
@@ -301,6 +302,7 @@ impl Node {
                 leader.sessions.maintain_intent_logs(|store_id| leader.is_store_writable(store_id)),
                 leader.verify_blocks(),
                 leader.maintain_usage(),
+                leader.maintain_snapshots(),
                 leader.publish_server_addresses(),
                 leader.monitor_server_lag(),
                 leader.monitor_quorum_round_trip(),

@@ -10,7 +10,7 @@ use logmerge_state::{ClusterState, Command, Output, PlacementChange, PlacementPl
 use tokio::time::Instant;
 
 use super::Leader;
-use crate::session::compute_merge_reserve;
+use crate::session::{compute_claimed_bytes, compute_merge_reserve};
 
 /// After a drain, the free space must be at least this multiple of the merge reserve.
 const REQUIRED_RESERVE_FACTOR: u64 = 2;
@@ -31,7 +31,7 @@ async fn scan_group_sizes(state: ClusterState) -> (Vec<u64>, Instant) {
 }
 
 fn create_planner(state: &ClusterState) -> PlacementPlanner<'_> {
-    let used_bytes = state.get_used_bytes();
+    let used_bytes = compute_claimed_bytes(state);
     state.create_placement_planner(used_bytes + REQUIRED_RESERVE_FACTOR * compute_merge_reserve(used_bytes))
 }
 

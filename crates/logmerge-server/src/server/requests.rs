@@ -7,7 +7,7 @@ use logmerge_format::StoreId;
 use logmerge_raft::{NotLeader, ReplicaError};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{
-    NodeKind, QuotaRequest, ServerError, ServerRequest, ServerResponse, WitnessRecord,
+    NodeKind, QuotaRequest, ServerError, ServerRequest, ServerResponse, SnapshotRequest, WitnessRecord,
 };
 use logmerge_state::{ClusterState, Command, MergeCommand, Output, QuotaCommand, StoreSpec};
 
@@ -44,8 +44,10 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         },
         ReportLoad(_) => &[Role::Client, Role::Admin],
         GetLoad(_) => &[Role::Admin],
-        ReportClientExit(_) | Quota(QuotaRequest::Get(_)) => &[Role::Client, Role::Admin],
-        Quota(_) => &[Role::Admin],
+        ReportClientExit(_) | Quota(QuotaRequest::Get(_)) | Snapshot(SnapshotRequest::List) => {
+            &[Role::Client, Role::Admin]
+        }
+        Quota(_) | Snapshot(_) => &[Role::Admin],
         GetUpgradeStatus | FinalizeUpgrade(_) => &[Role::Admin],
         SetMergePaused(_)
         | Finalize
@@ -328,6 +330,9 @@ impl Leader {
                 self.propose_command(Command::Quota(QuotaCommand::ChangeLimit { id, change })).await?;
                 self.sessions.announce_limit(id).await.map_err(convert_not_leader)?;
                 ServerResponse::Done
+            }
+            ServerRequest::Snapshot(request) => {
+                ServerResponse::Snapshot(self.handle_snapshot_request(request).await?)
             }
             ServerRequest::GetUpgradeStatus => {
                 ServerResponse::UpgradeStatus(self.build_upgrade_status(&self.read_confirmed_state().await?))

@@ -281,6 +281,7 @@ impl Node {
                 None => self.replica.read(|state| build_replicated_status(state, environment)),
             };
             set_gauges(environment, &status);
+            self.replica.read(|state| super::snapshots::set_snapshot_gauges(&environment.metrics, state));
             tokio::time::sleep(environment.settings.lease / 10).await;
         }
     }

@@ -3,7 +3,7 @@
 //! Credit that is outstanding is charged against the free space at its worst-case cost, so an admitted
 //! transaction can always commit. Capacity is divided as follows, from the top:
 //!
-//! 1. The merge reserve, which no commit takes.
+//! 1. The merge reserve and the snapshot reserve, which no commit takes.
 //! 2. The delete reserve, which only `CreditKind::Deletes` takes.
 //! 3. Headroom that `CreditKind::Data` leaves, so that a write that got its data credit also gets its item credit.
 
@@ -37,6 +37,19 @@ pub(crate) fn compute_merge_reserve(capacity_bytes: u64) -> u64 {
     (capacity_bytes / 100 * MERGE_RESERVE_PERCENT).max(MIN_MERGE_RESERVE_BYTES).min(capacity_bytes / 2)
 }
 
+/// The space that merging can use up because snapshots keep the nodes that it replaces. Until the next snapshot is merged, that is
+/// what the newest merged one shares with the main tree. Each pending one will then share a whole tree.
+pub(crate) fn compute_snapshot_reserve(state: &ClusterState) -> u64 {
+    let tree_sizes = state.snapshots.iterate_pending().map(|(_, snapshot)| snapshot.input_bytes);
+    // The totals of a log tree's root are not verified.
+    tree_sizes.fold(state.get_shared_tree_bytes(), u64::saturating_add).min(state.get_capacity_bytes())
+}
+
+/// The used bytes and the snapshot reserve. A merge of the same items does not raise their sum.
+pub(crate) fn compute_claimed_bytes(state: &ClusterState) -> u64 {
+    state.get_used_bytes() + compute_snapshot_reserve(state)
+}
+
 /// The most bytes of one parent's leaves. They are spliced together, so their copies must fit beside them.
 pub(super) fn compute_parent_leaf_bytes(settings: &Settings) -> u64 {
     settings.main_parent_size.as_u64() / PARENT_ENTRY_BYTES * settings.main_leaf_size.as_u64()
@@ -59,6 +72,8 @@ pub(super) struct ClusterLoad {
     pub capacity_bytes: u64,
     /// See [`compute_parent_leaf_bytes`].
     pub parent_leaf_bytes: u64,
+    /// See [`compute_snapshot_reserve`].
+    pub snapshot_bytes: u64,
     pub is_merge_paused: bool,
 }
 
@@ -76,6 +91,7 @@ impl ClusterLoad {
             used_bytes: state.get_used_bytes(),
             stored_bytes: 0,
             capacity_bytes: state.get_capacity_bytes(),
+            snapshot_bytes: compute_snapshot_reserve(state),
             is_merge_paused: state.is_merge_paused(),
         }
     }
@@ -99,6 +115,7 @@ impl ClusterLoad {
         };
         self.capacity_bytes
             .saturating_sub(self.used_bytes.max(self.stored_bytes) + merge_reserve + reserved_bytes)
+            .saturating_sub(self.snapshot_bytes)
     }
 
     /// 0 up to the soft limits, and 1 from the first hard limit.
@@ -253,8 +270,7 @@ impl Admission {
     pub fn advance_time(&mut self, load: &ClusterLoad, now: Duration) {
         let pressure = load.compute_backlog_pressure(&self.settings);
         // Small commits write more bytes of tree nodes than their credit, so space can shrink without a request.
-        let is_overcommitted = self.outstanding_bytes > load.get_available_bytes(CreditKind::Items);
-        if pressure >= 1.0 || is_overcommitted {
+        if pressure >= 1.0 || !self.can_honor_credit(load) {
             self.revoke_all_credit(now);
         }
         // Merge rounds add dead blocks also while no client asks for credit.
@@ -272,6 +288,10 @@ impl Admission {
             let is_awaited = account.owes_credit() && self.space_waiter_ids.iter().any(|id| id != client_id);
             account.awaited_since = is_awaited.then(|| account.awaited_since.unwrap_or(now));
         }
+    }
+
+    pub fn can_honor_credit(&self, load: &ClusterLoad) -> bool {
+        self.outstanding_bytes <= load.get_available_bytes(CreditKind::Items)
     }
 
     fn revoke_all_credit(&mut self, now: Duration) {
@@ -301,6 +321,7 @@ impl Admission {
                 is_backlog_full = load.compute_backlog_pressure(&self.settings) >= 1.0,
                 demanded_bytes = load.used_bytes.max(load.stored_bytes)
                     + load.get_unmerged_bytes()
+                    + load.snapshot_bytes
                     + self.outstanding_bytes
                     + request.required_bytes * SPACE_COSTS[request.kind as usize],
                 capacity_bytes = load.capacity_bytes,

@@ -1,6 +1,7 @@
 //! Client sessions for one term as leader: leases, commits, credit and advisory locks.
 
 mod admission;
+mod commit_barrier;
 mod intents;
 mod lease;
 mod quotas;
@@ -8,6 +9,7 @@ pub(crate) mod receive_progress;
 mod reference_clock;
 mod relay_policy;
 mod silent_clients;
+mod snapshot_creation;
 mod soft_state;
 mod store_partitions;
 mod stream;
@@ -37,10 +39,14 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tokio_util::task::AbortOnDropHandle;
 
 use self::admission::ClusterLoad;
-pub(crate) use self::admission::{compute_available_bytes, compute_cut_limit, compute_merge_reserve};
+pub(crate) use self::admission::{
+    compute_available_bytes, compute_claimed_bytes, compute_cut_limit, compute_merge_reserve,
+    compute_snapshot_reserve,
+};
 use self::lease::{Lease, SharedLease};
 use self::quotas::QuotaEvent;
 use self::relay_policy::RelayPolicy;
+pub(crate) use self::snapshot_creation::{CreationError, SnapshotOrigin};
 use self::soft_state::SoftState;
 use crate::server::{ServerContext, Witnesses};
 use crate::shards::ShardCoordinator;
@@ -69,6 +75,8 @@ struct Context {
     reference_clock: reference_clock::ReferenceClock,
     /// [`ClusterLoad::stored_bytes`].
     stored_bytes: AtomicU64,
+    /// The snapshot reserve after the creation that is about to be proposed, or 0.
+    next_snapshot_reserve: AtomicU64,
     /// Copied from admission at each tick, so that store reports do not wait for `state`.
     space_request_time: Mutex<Option<Instant>>,
     /// Copied from admission at each tick.
@@ -125,7 +133,15 @@ impl Context {
     fn create_load_reader(&self) -> impl FnOnce(&ClusterState) -> ClusterLoad + use<> {
         let stored_bytes = self.stored_bytes.load(Ordering::Relaxed);
         let parent_leaf_bytes = admission::compute_parent_leaf_bytes(&self.environment.settings);
-        move |state| ClusterLoad { stored_bytes, ..ClusterLoad::new(state, parent_leaf_bytes) }
+        let next_snapshot_reserve = self.next_snapshot_reserve.load(Ordering::Relaxed);
+        move |state| {
+            let load = ClusterLoad::new(state, parent_leaf_bytes);
+            ClusterLoad {
+                stored_bytes,
+                snapshot_bytes: load.snapshot_bytes.max(next_snapshot_reserve),
+                ..load
+            }
+        }
     }
 
     fn get_lease(&self, client_id: ClientId) -> Option<SharedLease> {
@@ -308,6 +324,7 @@ impl SessionService {
             relay_policy: RelayPolicy::default(),
             reference_clock: reference_clock::ReferenceClock::new(environment.clone()),
             stored_bytes: AtomicU64::new(0),
+            next_snapshot_reserve: AtomicU64::new(0),
             space_request_time: Mutex::default(),
             throttled_count: AtomicU64::new(0),
             message_count: environment

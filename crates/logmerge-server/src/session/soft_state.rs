@@ -9,14 +9,16 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, StoreId, TreeId};
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientRefusal, FenceRecord,
-    MAX_CLIENT_REFUSALS, Refusal, ServerMessage, SessionReport, ShardMap, StoreStall, SweepPermit,
+    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientRefusal, CommitAnswer,
+    FenceRecord, MAX_CLIENT_REFUSALS, Refusal, ServerMessage, SessionReport, ShardMap, StoreStall,
+    SweepPermit,
 };
 use logmerge_runtime::{HashMap, Settings};
 use logmerge_state::LockHistory;
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
+use super::commit_barrier::CommitBarrier;
 use super::lease::{SILENT_LEASE_LIMIT, SharedLease};
 use super::quotas::QuotaEvent;
 use super::store_partitions::StorePartitions;
@@ -87,6 +89,8 @@ struct ClientState {
     /// From the first blocking request of another client that its advisory locks refused, until the last is no longer repeated.
     advisory_wait: Range<Duration>,
     refusals: Vec<Refusal>,
+    /// It has committed everything, and its fence is proposed.
+    has_closed: bool,
 }
 
 impl ClientState {
@@ -130,6 +134,7 @@ pub(super) struct SoftState {
     quota_events: mpsc::UnboundedSender<QuotaEvent>,
     /// The start of each client's oldest unanswered revocation of quota credit.
     pub quota_revocation_times: BTreeMap<ClientId, Duration>,
+    pub commit_barrier: CommitBarrier,
 }
 
 impl SoftState {
@@ -161,6 +166,7 @@ impl SoftState {
             sweeps,
             quota_events,
             quota_revocation_times: BTreeMap::new(),
+            commit_barrier: CommitBarrier::default(),
         }
     }
 
@@ -180,6 +186,7 @@ impl SoftState {
                 is_cut_off: false,
                 advisory_wait: Range::default(),
                 refusals: Vec::new(),
+                has_closed: false,
             },
         );
     }
@@ -197,6 +204,15 @@ impl SoftState {
         self.queue_quota_event(QuotaEvent::ClientFenced(client_id));
         self.store_partitions.remove_client(client_id);
         self.mark_reported(client_id);
+    }
+
+    pub fn record_close(&mut self, client_id: ClientId) {
+        self.clients.entry(client_id).and_modify(|client| client.has_closed = true);
+        self.commit_barrier.end_wait(client_id, true);
+    }
+
+    pub fn has_closed(&self, client_id: ClientId) -> bool {
+        self.clients.get(&client_id).is_some_and(|client| client.has_closed)
     }
 
     pub fn may_hold_advisory_locks(&self, client_id: ClientId) -> bool {
@@ -232,6 +248,9 @@ impl SoftState {
         }
         client.stream_number = Some(stream_number);
         client.outgoing = Some(outgoing);
+        if let Some(request) = self.commit_barrier.create_request(client_id) {
+            client.send_message(request);
+        }
         client.deferred.clear();
         client.refusals = report.refusals;
         client.set_store_stall(report.store_stall, self.advanced_at);
@@ -357,6 +376,9 @@ impl SoftState {
             ClientMessage::SetRefusals(refusals) => self.get_client(stream)?.refusals = refusals,
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Quota(message) => self.queue_quota_event(QuotaEvent::Message(client_id, message)),
+            ClientMessage::AnswerCommitRequest(CommitAnswer { nonce, is_complete }) => {
+                self.commit_barrier.record_answer(client_id, nonce, is_complete)
+            }
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
             }
@@ -489,13 +511,18 @@ impl SoftState {
                 .map(|time| time.max(client.advisory_wait.start));
             let outage_time = self.store_outage_time.min(cut_off_time.unwrap_or(Duration::MAX));
             let quota_time = self.quota_revocation_times.get(&client_id).copied();
-            let lock_time = (shard_time.into_iter().chain(advisory_time).chain(quota_time).min())
-                .map(|time| time.max(client.deadline_start_time).max(outage_time));
+            let barrier_start_time = self.commit_barrier.get_wait_start_time(client_id);
+            let barrier_time =
+                cut_off_time.zip(barrier_start_time).map(|(time, start_time)| time.max(start_time));
+            let lock_time =
+                ([shard_time, advisory_time, quota_time, barrier_time].into_iter().flatten().min())
+                    .map(|time| time.max(client.deadline_start_time).max(outage_time));
             let revocation_time = lock_time.into_iter().chain(wait_times.get(&client_id).copied()).min();
             let mut lease = client.lease.lock();
             lease.check_revocation_deadline(now, revocation_time);
             let is_report_awaited = are_reports_awaited && self.unreported_ids.contains(&client_id);
-            if lease.is_fence_due(now, is_report_awaited || revocation_time.is_some()) {
+            if lease.is_fence_due(now, is_report_awaited || revocation_time.or(barrier_start_time).is_some())
+            {
                 lease.mark_fence_proposed();
                 self.sweeps.record_fence(client_id, now.saturating_sub(lease.get_age(now)));
                 due.push(client_id);

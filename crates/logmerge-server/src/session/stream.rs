@@ -245,6 +245,7 @@ impl<'a> Stream<'a> {
         let is_superseded = || lease.lock().stream_number != Some(id.stream_number);
         match message {
             ClientMessage::Close => {
+                context.state.lock().record_close(client_id);
                 context.fence_stopped_client(client_id).await?;
                 return Err(StreamError::Fenced);
             }

@@ -18,7 +18,7 @@ use logmerge_runtime::Counter;
 use logmerge_state::{ClusterState, Command, IntentCommand, Output};
 use logmerge_store::BlockClient;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{RwLock, Semaphore};
 use tokio::time::{sleep, timeout};
 
 use super::soft_state::StreamError;
@@ -40,6 +40,8 @@ pub(super) struct Intents {
     excluded_stores: Mutex<Option<BTreeSet<StoreId>>>,
     /// The views that wait for all segments to close.
     waiting_view_count: AtomicUsize,
+    /// Held for writing while a snapshot waits for all segments to close. An opening waits, since a client backs off after a refusal.
+    pub opening_lock: RwLock<()>,
     seal_permits: Semaphore,
     /// Of the last attempt of each unfinished seal.
     seal_errors: Mutex<BTreeMap<ClientId, String>>,
@@ -54,6 +56,7 @@ impl Intents {
             blocks,
             excluded_stores: Mutex::default(),
             waiting_view_count: AtomicUsize::new(0),
+            opening_lock: RwLock::default(),
             seal_permits: Semaphore::new(MAX_CONCURRENT_SEALS),
             seal_errors: Mutex::default(),
             sealed_records: (transport.environment().metrics).register_metric(
@@ -89,6 +92,7 @@ impl Context {
         let excluded_stores = self.intents.excluded_stores.lock().clone().filter(|_| may_open);
         let mut segment = None;
         if let Some(excluded_stores) = excluded_stores {
+            let _permit = self.intents.opening_lock.read().await;
             let command = Command::Intent(IntentCommand::OpenSegment { client_id, excluded_stores });
             segment = match self.leadership.propose(command).await? {
                 Output::IntentSegment(segment) => segment,
@@ -119,6 +123,16 @@ impl Context {
         for (client_id, (end_id, is_awaited)) in revocations {
             soft_state.send_message(client_id, ServerIntentMessage::RevokeSegments { end_id }.into());
             self.get_lease(client_id).filter(|_| is_awaited).inspect(|lease| lease.lock().mark_awaited());
+        }
+    }
+
+    /// A silent client that has one is fenced at the end of its lease.
+    pub(super) fn revoke_all_intent_segments(&self, state: &ClusterState) {
+        let soft_state = self.state.lock();
+        for (client_id, segment) in state.iterate_intent_segments() {
+            let end_id = SegmentId(segment.segment_id.0 + 1);
+            soft_state.send_message(client_id, ServerIntentMessage::RevokeSegments { end_id }.into());
+            self.get_lease(client_id).inspect(|lease| lease.lock().mark_awaited());
         }
     }
 

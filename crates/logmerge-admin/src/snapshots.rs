@@ -1,0 +1,92 @@
+//! The requests of `logmerge snapshot`. Each fails with a clear error in a cluster of an earlier version.
+
+use anyhow::{Context, bail, ensure};
+use logmerge_format::{NodeRef, SnapshotId, Version};
+use logmerge_rpc::messages::{
+    ServerRequest, ServerResponse, SnapshotInfo, SnapshotList, SnapshotRequest, SnapshotResponse,
+    SnapshotSchedule, SnapshotTree, check_schedule_name, check_snapshot_name,
+};
+
+use crate::{AdminClient, POLL_INTERVAL};
+
+impl AdminClient {
+    pub async fn check_snapshot_support(&self) -> anyhow::Result<()> {
+        let get_version = || self.transport.environment().cluster_version.get_known_version();
+        if get_version() < Version::SNAPSHOTS {
+            // The answer has the cluster's version.
+            self.call_leader(ServerRequest::GetClusterMap).await?;
+        }
+        ensure!(
+            get_version() >= Version::SNAPSHOTS,
+            "snapshots need cluster version {}; run `logmerge upgrade finalize` first (cluster_version={})",
+            Version::SNAPSHOTS,
+            get_version()
+        );
+        Ok(())
+    }
+
+    /// Returns when the contents are fixed and durable. See [`Self::wait_for_snapshot`].
+    pub async fn create_snapshot(&self, name: &str) -> anyhow::Result<SnapshotInfo> {
+        check_snapshot_name(name).map_err(anyhow::Error::msg)?;
+        let nonce = self.transport.environment().random.generate_u64();
+        loop {
+            match self.send_snapshot_request(SnapshotRequest::Create { name: name.to_owned(), nonce }).await?
+            {
+                SnapshotResponse::InProgress => {}
+                SnapshotResponse::Created(snapshot) => return Ok(snapshot),
+                response => bail!("unexpected response to Create (response={response:?})"),
+            }
+        }
+    }
+
+    /// Waits until the snapshot is merged, also while merging is paused. Returns its root.
+    pub async fn wait_for_snapshot(&self, id: SnapshotId) -> anyhow::Result<Option<NodeRef>> {
+        loop {
+            let snapshot = self.list_snapshots().await?.snapshots.into_iter().find(|other| other.id == id);
+            match snapshot.with_context(|| format!("the snapshot has been deleted (snapshot_id={id})"))?.tree
+            {
+                SnapshotTree::Merged(root) => return Ok(root),
+                SnapshotTree::Pending => tokio::time::sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    pub async fn list_snapshots(&self) -> anyhow::Result<SnapshotList> {
+        match self.send_snapshot_request(SnapshotRequest::List).await? {
+            SnapshotResponse::List(list) => Ok(list),
+            response => bail!("unexpected response to List (response={response:?})"),
+        }
+    }
+
+    /// Returns the deleted snapshot, before its blocks are freed.
+    pub async fn delete_snapshot(&self, name: &str) -> anyhow::Result<SnapshotInfo> {
+        check_snapshot_name(name).map_err(anyhow::Error::msg)?;
+        let snapshot = self.list_snapshots().await?.snapshots.into_iter().find(|other| other.name == name);
+        let snapshot = snapshot.with_context(|| format!("no such snapshot (name={name:?})"))?;
+        self.send_snapshot_request(SnapshotRequest::Delete(snapshot.id)).await?;
+        Ok(snapshot)
+    }
+
+    /// `None` removes the schedule, and leaves its snapshots.
+    pub async fn set_snapshot_schedule(
+        &self,
+        name: &str,
+        schedule: Option<SnapshotSchedule>,
+    ) -> anyhow::Result<()> {
+        check_schedule_name(name).map_err(anyhow::Error::msg)?;
+        if schedule.is_none() {
+            let schedules = self.list_snapshots().await?.schedules;
+            ensure!(schedules.iter().any(|other| other.name == name), "no such schedule (name={name:?})");
+        }
+        self.send_snapshot_request(SnapshotRequest::SetSchedule { name: name.to_owned(), schedule }).await?;
+        Ok(())
+    }
+
+    async fn send_snapshot_request(&self, request: SnapshotRequest) -> anyhow::Result<SnapshotResponse> {
+        self.check_snapshot_support().await?;
+        match self.call_leader(ServerRequest::Snapshot(request)).await? {
+            ServerResponse::Snapshot(response) => Ok(response),
+            response => bail!("unexpected response to Snapshot (response={response:?})"),
+        }
+    }
+}

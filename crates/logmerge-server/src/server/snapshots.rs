@@ -1,0 +1,325 @@
+//! Answers the requests about snapshots, and runs their creations, schedules and deletions. See `docs/internals/snapshots.md`.
+//!
+//! A creation can outlast a request, so one task runs the creations in turn. The next leader starts an unfinished one again when its
+//! request is repeated. Everything else that is due follows from the replicated state.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use logmerge_format::{HybridTime, SnapshotId, Version};
+use logmerge_raft::NotLeader;
+use logmerge_rpc::messages::{
+    MAX_SCHEDULE_COUNT, ScheduleStatus, ServerError, SnapshotList, SnapshotRequest, SnapshotResponse,
+    SnapshotSchedule, check_schedule_name, check_snapshot_name,
+};
+use logmerge_runtime::{Counter, DurationHistogram, Gauge, Metrics};
+use logmerge_state::{ClusterState, Command, ScheduleState, SnapshotCommand};
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Leader;
+use crate::session::{CreationError, SnapshotOrigin, compute_snapshot_reserve};
+
+/// The requested creations that are unfinished, or whose outcome is remembered.
+const MAX_CREATION_COUNT: usize = 64;
+/// A `Create` is answered within a lease divided by this.
+const ANSWER_TIMEOUT_DIVISOR: u32 = 10;
+/// Commits queue behind a `Reclaim`.
+const RECLAIM_SEGMENT_COUNT: u32 = 256;
+
+struct Creation {
+    nonce: u64,
+    origin: SnapshotOrigin,
+    outcome: Option<Result<SnapshotId, String>>,
+}
+
+/// The soft state of one term.
+pub(super) struct SnapshotJobs {
+    /// Oldest first.
+    creations: watch::Sender<VecDeque<Creation>>,
+    schedules_changed: Notify,
+    snapshot_deleted: Notify,
+    /// By schedule name.
+    schedule_errors: Mutex<BTreeMap<String, String>>,
+    failures: Counter,
+    creation_seconds: DurationHistogram,
+}
+
+impl SnapshotJobs {
+    pub fn new(metrics: &Metrics) -> Self {
+        Self {
+            creations: watch::Sender::default(),
+            schedules_changed: Notify::new(),
+            snapshot_deleted: Notify::new(),
+            schedule_errors: Mutex::default(),
+            failures: metrics.register_metric("snapshot_failures", "Snapshots that could not be created"),
+            creation_seconds: metrics.register_histogram(
+                "snapshot_creation_seconds",
+                "Time from the start of a snapshot to its cut",
+            ),
+        }
+    }
+
+    /// Queues the creation unless one has `nonce`, and returns its outcome.
+    async fn request_creation(&self, origin: SnapshotOrigin, nonce: u64) -> Result<SnapshotId, String> {
+        self.creations.send_modify(|creations| {
+            if creations.iter().all(|creation| creation.nonce != nonce) {
+                if creations.len() == MAX_CREATION_COUNT {
+                    creations.pop_front_if(|oldest| oldest.outcome.is_some());
+                }
+                if creations.len() < MAX_CREATION_COUNT {
+                    creations.push_back(Creation { nonce, origin, outcome: None });
+                }
+            }
+        });
+        let find_outcome = |creations: &VecDeque<Creation>| {
+            let error = || format!("too many snapshots are being created (max_count={MAX_CREATION_COUNT})");
+            let creation = creations.iter().find(|creation| creation.nonce == nonce);
+            creation.map_or_else(|| Some(Err(error())), |creation| creation.outcome.clone())
+        };
+        self.wait_for_creations(find_outcome).await
+    }
+
+    async fn wait_for_creations<T>(&self, find: impl Fn(&VecDeque<Creation>) -> Option<T>) -> T {
+        let mut receiver = self.creations.subscribe();
+        let creations = receiver.wait_for(|creations| find(creations).is_some()).await;
+        find(&creations.expect("self has the sender")).expect("the wait has checked it")
+    }
+}
+
+/// Returns the time from `now` to the schedule's next snapshot.
+fn compute_delay(ScheduleState { schedule, last_creation_time }: ScheduleState, now: HybridTime) -> Duration {
+    let interval_nanos = schedule.interval.as_nanos() as u64;
+    // A time that is far in the future is from a clock that has been corrected since.
+    let last_time = last_creation_time.filter(|time| *time <= now.saturating_add(interval_nanos));
+    let due_time = last_time.map_or(now, |time| (time / interval_nanos + 1).saturating_mul(interval_nanos));
+    Duration::from_nanos(due_time.saturating_sub(now))
+}
+
+/// Returns the snapshots that are older than those that their schedules keep.
+fn list_expired_snapshots(state: &ClusterState) -> Vec<SnapshotId> {
+    let schedules = state.snapshots.schedules().iter();
+    let expired = schedules.flat_map(|(name, ScheduleState { schedule, .. })| {
+        let snapshots = state.snapshots.by_id().iter().rev();
+        let own_snapshots =
+            snapshots.filter(move |(_, other)| other.spec.schedule_name.as_ref() == Some(name));
+        own_snapshots.skip(schedule.keep_count as usize).map(|(id, _)| *id)
+    });
+    expired.collect()
+}
+
+pub(super) fn set_snapshot_gauges(metrics: &Metrics, state: &ClusterState) {
+    let snapshots = &state.snapshots;
+    let newest_time = snapshots.by_id().get_max().map_or(0, |(_, snapshot)| snapshot.spec.creation_time);
+    for (name, help, value) in [
+        ("snapshot_count", "Snapshots, pending ones included", snapshots.by_id().len() as u64),
+        (
+            "snapshot_pending_count",
+            "Snapshots that are not merged yet",
+            snapshots.iterate_pending().count() as u64,
+        ),
+        ("snapshot_retained_bytes", "Used bytes that only snapshots have", state.get_retained_bytes()),
+        ("snapshot_reserved_bytes", "Free bytes reserved for snapshots", compute_snapshot_reserve(state)),
+        (
+            "snapshot_newest_timestamp_seconds",
+            "Creation time of the newest snapshot, or 0",
+            Duration::from_nanos(newest_time).as_secs(),
+        ),
+    ] {
+        metrics.register_metric::<Gauge>(name, help).set(value as i64);
+    }
+}
+
+impl Leader {
+    pub(super) async fn handle_snapshot_request(
+        &self,
+        request: SnapshotRequest,
+    ) -> Result<SnapshotResponse, ServerError> {
+        // The sender knows of the finalization, so the next term has the version.
+        if self.leadership.version() < Version::SNAPSHOTS {
+            return Err(ServerError::NotLeader { leader: None });
+        }
+        match request {
+            SnapshotRequest::List => {
+                return Ok(SnapshotResponse::List(self.list_snapshots(&self.read_confirmed_state().await?)));
+            }
+            SnapshotRequest::Create { name, nonce } => {
+                return self.handle_creation_request(name, nonce).await;
+            }
+            SnapshotRequest::Delete(id) => {
+                self.propose_command(Command::Snapshot(SnapshotCommand::Delete(id))).await?;
+                self.snapshot_jobs.snapshot_deleted.notify_one();
+            }
+            SnapshotRequest::SetSchedule { name, schedule } => self.set_schedule(name, schedule).await?,
+        }
+        Ok(SnapshotResponse::Done)
+    }
+
+    fn list_snapshots(&self, state: &ClusterState) -> SnapshotList {
+        let schedules = state.snapshots.schedules().iter().map(|(name, state)| ScheduleStatus {
+            name: name.clone(),
+            schedule: state.schedule,
+            last_error: self.snapshot_jobs.schedule_errors.lock().get(name).cloned(),
+        });
+        SnapshotList {
+            snapshots: state.list_snapshots(),
+            schedules: schedules.collect(),
+            retained_bytes: state.get_retained_bytes(),
+            reserved_bytes: compute_snapshot_reserve(state),
+            is_reclaiming: state.needs_snapshot_reclaim(),
+        }
+    }
+
+    async fn handle_creation_request(
+        &self,
+        name: String,
+        nonce: u64,
+    ) -> Result<SnapshotResponse, ServerError> {
+        check_snapshot_name(&name).map_err(ServerError::Rejected)?;
+        // A deposed leader would answer `InProgress` indefinitely.
+        self.read_confirmed_state().await?;
+        let creation = self.snapshot_jobs.request_creation(SnapshotOrigin::Request { name }, nonce);
+        let max_wait = self.transport.environment().settings.get_retry_base() / ANSWER_TIMEOUT_DIVISOR;
+        let Ok(outcome) = timeout(max_wait, creation).await else { return Ok(SnapshotResponse::InProgress) };
+        let id = outcome.map_err(ServerError::Rejected)?;
+        let snapshots = self.read_confirmed_state().await?.list_snapshots();
+        let snapshot = snapshots.into_iter().find(|snapshot| snapshot.id == id);
+        let create_error =
+            || ServerError::Rejected(format!("the snapshot has been deleted (snapshot_id={id})"));
+        snapshot.map(SnapshotResponse::Created).ok_or_else(create_error)
+    }
+
+    async fn set_schedule(
+        &self,
+        name: String,
+        schedule: Option<SnapshotSchedule>,
+    ) -> Result<(), ServerError> {
+        check_schedule_name(&name).map_err(ServerError::Rejected)?;
+        if let Some(schedule) = schedule {
+            schedule.check_limits().map_err(ServerError::Rejected)?;
+            let state = self.read_confirmed_state().await?;
+            if state.snapshots.schedules().without(&name).len() >= MAX_SCHEDULE_COUNT {
+                let reason = format!("too many schedules; remove one first (max_count={MAX_SCHEDULE_COUNT})");
+                return Err(ServerError::Rejected(reason));
+            }
+        }
+        self.propose_command(Command::Snapshot(SnapshotCommand::SetSchedule { name, schedule })).await?;
+        self.snapshot_jobs.schedules_changed.notify_one();
+        Ok(())
+    }
+
+    /// Runs until the term ends. Without snapshots and schedules it has no timer.
+    pub(super) async fn maintain_snapshots(&self) -> Result<(), NotLeader> {
+        futures::try_join!(self.run_creations(), self.run_schedules(), self.reclaim_blocks()).map(drop)
+    }
+
+    async fn run_creations(&self) -> Result<(), NotLeader> {
+        let jobs = &self.snapshot_jobs;
+        let find_next = |creations: &VecDeque<Creation>| {
+            let creation = creations.iter().find(|creation| creation.outcome.is_none())?;
+            Some((creation.origin.clone(), creation.nonce))
+        };
+        loop {
+            let (origin, nonce) = jobs.wait_for_creations(find_next).await;
+            let start_time = Instant::now();
+            let outcome = match self.sessions.create_snapshot(&origin, nonce).await {
+                Ok(id) => {
+                    jobs.creation_seconds.record_duration(start_time.elapsed());
+                    // A scheduled snapshot waits for the next routine round, unless an earlier one is still waiting.
+                    let pending_count =
+                        self.leadership.read(|state| state.snapshots.iterate_pending().count());
+                    if pending_count > usize::from(matches!(origin, SnapshotOrigin::Schedule { .. })) {
+                        self.merge_request.notify_one();
+                    }
+                    Ok(id)
+                }
+                Err(CreationError::NotLeader(error)) => return Err(error),
+                Err(CreationError::Refused(reason)) => {
+                    tracing::warn!(?origin, reason, "create snapshot failed");
+                    jobs.failures.inc();
+                    Err(reason)
+                }
+            };
+            jobs.creations.send_modify(|creations| {
+                let creation = creations.iter_mut().find(|creation| creation.nonce == nonce);
+                creation.expect("an unfinished creation stays queued").outcome = Some(outcome);
+            });
+        }
+    }
+
+    async fn run_schedules(&self) -> Result<(), NotLeader> {
+        let (jobs, mut retry_times) = (&self.snapshot_jobs, BTreeMap::<String, Instant>::new());
+        loop {
+            let state = self.leadership.read_async(ClusterState::clone_without_log_index).await;
+            let (expired_ids, schedules) =
+                (list_expired_snapshots(&state), state.snapshots.schedules().clone());
+            drop(state);
+            for id in expired_ids {
+                self.leadership.propose(Command::Snapshot(SnapshotCommand::Delete(id))).await?;
+                jobs.snapshot_deleted.notify_one();
+            }
+            jobs.schedule_errors.lock().retain(|name, _| schedules.contains_key(name));
+            retry_times.retain(|_, time| *time > Instant::now());
+            let now = self.sessions.reference_clock().get_wall_time();
+            let delays = schedules.iter().map(|(name, state)| {
+                let retry_delay = retry_times.get(name).map_or(Duration::ZERO, |time| *time - Instant::now());
+                (compute_delay(*state, now).max(retry_delay), state.last_creation_time, name)
+            });
+            match delays.min() {
+                None => jobs.schedules_changed.notified().await,
+                Some((Duration::ZERO, _, name)) => {
+                    let nonce = self.transport.environment().random.generate_u64();
+                    match jobs.request_creation(SnapshotOrigin::Schedule { name: name.clone() }, nonce).await
+                    {
+                        Ok(_) => jobs.schedule_errors.lock().remove(name),
+                        Err(reason) => {
+                            retry_times.insert(name.clone(), Instant::now() + self.lease());
+                            jobs.schedule_errors.lock().insert(name.clone(), reason)
+                        }
+                    };
+                }
+                // The wall clock can step.
+                Some((delay, ..)) => tokio::select! {
+                    biased;
+                    () = jobs.schedules_changed.notified() => {}
+                    () = sleep(delay.min(self.lease())) => {}
+                },
+            }
+        }
+    }
+
+    /// Proposes one step at a time, so that commits are applied between the steps.
+    async fn reclaim_blocks(&self) -> Result<(), NotLeader> {
+        loop {
+            while self.leadership.read_async(ClusterState::needs_snapshot_reclaim).await {
+                let command = SnapshotCommand::Reclaim { segment_count: RECLAIM_SEGMENT_COUNT };
+                self.leadership.propose(Command::Snapshot(command)).await?;
+            }
+            self.snapshot_jobs.snapshot_deleted.notified().await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn schedule_is_due_once_in_each_interval_and_after_a_clock_correction() {
+        let schedule = SnapshotSchedule { interval: Duration::from_secs(60), keep_count: 1 };
+        for (last_seconds, now_seconds, expected_seconds) in [
+            (None, 610, 0),
+            (Some(605), 610, 50),
+            (Some(599), 610, 0),
+            (Some(0), 610, 0),
+            (Some(661), 659, 61),
+            (Some(6000), 610, 0),
+        ] {
+            let last_creation_time = last_seconds.map(|seconds| seconds * 1_000_000_000);
+            let delay =
+                compute_delay(ScheduleState { schedule, last_creation_time }, now_seconds * 1_000_000_000);
+            assert_eq!(delay, Duration::from_secs(expected_seconds), "last_seconds={last_seconds:?}");
+        }
+    }
+}
