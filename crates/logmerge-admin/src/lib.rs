@@ -14,7 +14,7 @@ use anyhow::bail;
 use logmerge_format::{ClientId, StoreId, Version};
 use logmerge_rpc::messages::{
     ClientStatus, ClusterStatus, ContendedDirectory, LeakedBlocks, LoadQuery, LoadSummary, LostNode,
-    ServerRequest, ServerResponse, StoreMembership,
+    MissingClient, ServerRequest, ServerResponse, StoreMembership,
 };
 use logmerge_rpc::{RpcError, ServerClient, Transport};
 
@@ -116,6 +116,27 @@ impl AdminClient {
             self.call_leader(ServerRequest::FreeLeakedBlocks(batch.to_vec())).await?;
         }
         Ok(())
+    }
+
+    /// Makes the clients commit the calls that have returned. Returns those that have not done so within a quarter of a lease, or
+    /// `None` if the cluster's version has no such request.
+    pub async fn commit_all_clients(&self) -> anyhow::Result<Option<Vec<MissingClient>>> {
+        if self.fetch_cluster_version().await? < Version::SNAPSHOTS {
+            return Ok(None);
+        }
+        match self.call_leader(ServerRequest::CommitAllClients(())).await? {
+            ServerResponse::UncommittedClients(clients) => Ok(Some(clients)),
+            response => bail!("unexpected response to CommitAllClients (response={response:?})"),
+        }
+    }
+
+    async fn fetch_cluster_version(&self) -> anyhow::Result<Version> {
+        let cluster_version = &self.transport.environment().cluster_version;
+        if cluster_version.get_known_version() < Version::LATEST {
+            // The answer has the cluster's version.
+            self.call_leader(ServerRequest::GetClusterMap).await?;
+        }
+        Ok(cluster_version.get_known_version())
     }
 
     pub async fn fence_all_clients(&self) -> anyhow::Result<()> {

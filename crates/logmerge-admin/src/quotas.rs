@@ -9,9 +9,7 @@ use crate::{AdminClient, POLL_INTERVAL};
 impl AdminClient {
     /// Call it before the other requests of quotas, which an earlier version cannot encode.
     pub async fn check_quota_support(&self) -> anyhow::Result<()> {
-        // The answer has the cluster's version.
-        self.call_leader(ServerRequest::GetClusterMap).await?;
-        let version = self.transport.environment().cluster_version.get_known_version();
+        let version = self.fetch_cluster_version().await?;
         ensure!(
             version >= Version::USAGE,
             "quotas need cluster version {}; run `logmerge upgrade finalize` first (cluster_version={version})",

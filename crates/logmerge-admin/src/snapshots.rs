@@ -11,16 +11,11 @@ use crate::{AdminClient, POLL_INTERVAL};
 
 impl AdminClient {
     pub async fn check_snapshot_support(&self) -> anyhow::Result<()> {
-        let get_version = || self.transport.environment().cluster_version.get_known_version();
-        if get_version() < Version::SNAPSHOTS {
-            // The answer has the cluster's version.
-            self.call_leader(ServerRequest::GetClusterMap).await?;
-        }
+        let version = self.fetch_cluster_version().await?;
         ensure!(
-            get_version() >= Version::SNAPSHOTS,
-            "snapshots need cluster version {}; run `logmerge upgrade finalize` first (cluster_version={})",
-            Version::SNAPSHOTS,
-            get_version()
+            version >= Version::SNAPSHOTS,
+            "snapshots need cluster version {}; run `logmerge upgrade finalize` first (cluster_version={version})",
+            Version::SNAPSHOTS
         );
         Ok(())
     }

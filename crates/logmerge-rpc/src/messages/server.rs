@@ -120,6 +120,9 @@ pub enum ServerRequest {
     /// Answered by `Snapshot`.
     #[serde(with = "VariantSince::<5>")]
     Snapshot(super::SnapshotRequest),
+    /// Administrators. Asks every client to commit, and waits for a quarter of a lease. Answered by `UncommittedClients`.
+    #[serde(with = "VariantSince::<5>")]
+    CommitAllClients(()),
 }
 
 /// Identifies a client even to a cluster that has been restored since, and has issued its id again.
@@ -192,6 +195,9 @@ pub enum ServerResponse {
     Quotas(Vec<super::QuotaStatus>),
     #[serde(with = "VariantSince::<5>")]
     Snapshot(super::SnapshotResponse),
+    /// The registered clients that have not answered in time.
+    #[serde(with = "VariantSince::<5>")]
+    UncommittedClients(Vec<super::MissingClient>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]

@@ -236,7 +236,7 @@ pub enum ServerMessage {
     #[serde(with = "VariantSince::<5>")]
     Quota(ServerQuotaMessage),
     /// Asks the client to commit every completed operation, and then to send `AnswerCommitRequest` with this nonce. It is repeated on
-    /// each new stream.
+    /// each new stream. An answer also counts for the leader's earlier requests.
     #[serde(with = "VariantSince::<5>")]
     RequestCommit(u64),
 }

@@ -43,7 +43,7 @@ pub enum SnapshotTree {
     Merged(Option<NodeRef>),
 }
 
-/// A client that died or was fenced. A snapshot may lack its last calls.
+/// A client whose last calls may be uncommitted. In a snapshot, one that died or was fenced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MissingClient {
     pub client_id: ClientId,

@@ -47,7 +47,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         ReportClientExit(_) | Quota(QuotaRequest::Get(_)) | Snapshot(SnapshotRequest::List) => {
             &[Role::Client, Role::Admin]
         }
-        Quota(_) | Snapshot(_) => &[Role::Admin],
+        Quota(_) | Snapshot(_) | CommitAllClients(()) => &[Role::Admin],
         GetUpgradeStatus | FinalizeUpgrade(_) => &[Role::Admin],
         SetMergePaused(_)
         | Finalize
@@ -333,6 +333,10 @@ impl Leader {
             }
             ServerRequest::Snapshot(request) => {
                 ServerResponse::Snapshot(self.handle_snapshot_request(request).await?)
+            }
+            ServerRequest::CommitAllClients(()) => {
+                self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
+                ServerResponse::UncommittedClients(self.sessions.commit_responsive_clients().await)
             }
             ServerRequest::GetUpgradeStatus => {
                 ServerResponse::UpgradeStatus(self.build_upgrade_status(&self.read_confirmed_state().await?))

@@ -9,11 +9,12 @@ use std::sync::atomic::Ordering;
 
 use logmerge_format::{HybridTime, SnapshotId};
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{CreditKind, MAX_NAMED_CLIENTS, MAX_SNAPSHOT_COUNT};
+use logmerge_rpc::messages::{CreditKind, MAX_NAMED_CLIENTS, MAX_SNAPSHOT_COUNT, MissingClient};
 use logmerge_state::{ClusterState, Command, Output, SnapshotCommand, SnapshotSpec};
 use tokio::time::{Instant, sleep};
 
 use super::admission::{ClusterLoad, compute_snapshot_reserve};
+use super::commit_barrier::BarrierOutcome;
 use super::lease::SILENT_LEASE_LIMIT;
 use super::{Context, SessionService};
 
@@ -102,7 +103,13 @@ impl Context {
         let name = origin.build_name(self.reference_clock.get_wall_time());
         self.check_creation(&read_state().await, &name).map_err(CreationError::Refused)?;
         let deadline = Instant::now() + self.environment.settings.lease * SILENT_LEASE_LIMIT;
-        let mut missing_clients = self.commit_all_clients(deadline).await.map_err(CreationError::Refused)?;
+        let BarrierOutcome { mut missing_clients, late_clients } = self.commit_all_clients(deadline).await;
+        if let Some(MissingClient { client_id, name }) = late_clients.first() {
+            return Err(CreationError::Refused(format!(
+                "clients have not committed; see `logmerge status` (client_count={}, first_client_id={client_id}, name={name:?})",
+                late_clients.len()
+            )));
+        }
         let missing_client_count = missing_clients.len() as u64;
         missing_clients.truncate(MAX_NAMED_CLIENTS);
 

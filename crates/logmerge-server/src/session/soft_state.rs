@@ -18,7 +18,7 @@ use logmerge_state::LockHistory;
 use tokio::sync::mpsc;
 
 use super::admission::{Admission, ClusterLoad, CreditRequest};
-use super::commit_barrier::CommitBarrier;
+use super::commit_barrier::CommitBarriers;
 use super::lease::{SILENT_LEASE_LIMIT, SharedLease};
 use super::quotas::QuotaEvent;
 use super::store_partitions::StorePartitions;
@@ -134,7 +134,7 @@ pub(super) struct SoftState {
     quota_events: mpsc::UnboundedSender<QuotaEvent>,
     /// The start of each client's oldest unanswered revocation of quota credit.
     pub quota_revocation_times: BTreeMap<ClientId, Duration>,
-    pub commit_barrier: CommitBarrier,
+    pub commit_barriers: CommitBarriers,
 }
 
 impl SoftState {
@@ -166,7 +166,7 @@ impl SoftState {
             sweeps,
             quota_events,
             quota_revocation_times: BTreeMap::new(),
-            commit_barrier: CommitBarrier::default(),
+            commit_barriers: CommitBarriers::new(first_permit.leader_nonce),
         }
     }
 
@@ -208,7 +208,7 @@ impl SoftState {
 
     pub fn record_close(&mut self, client_id: ClientId) {
         self.clients.entry(client_id).and_modify(|client| client.has_closed = true);
-        self.commit_barrier.end_wait(client_id, true);
+        self.commit_barriers.record_close(client_id);
     }
 
     pub fn has_closed(&self, client_id: ClientId) -> bool {
@@ -248,7 +248,7 @@ impl SoftState {
         }
         client.stream_number = Some(stream_number);
         client.outgoing = Some(outgoing);
-        if let Some(request) = self.commit_barrier.create_request(client_id) {
+        if let Some(request) = self.commit_barriers.create_request(client_id) {
             client.send_message(request);
         }
         client.deferred.clear();
@@ -377,7 +377,7 @@ impl SoftState {
             ClientMessage::ReturnCredit(credit) => self.admission.return_credit(client_id, credit),
             ClientMessage::Quota(message) => self.queue_quota_event(QuotaEvent::Message(client_id, message)),
             ClientMessage::AnswerCommitRequest(CommitAnswer { nonce, is_complete }) => {
-                self.commit_barrier.record_answer(client_id, nonce, is_complete)
+                self.commit_barriers.record_answer(client_id, nonce, is_complete)
             }
             ClientMessage::Open { .. } => {
                 return Err(StreamError::Protocol("second Open on one stream".into()));
@@ -511,7 +511,7 @@ impl SoftState {
                 .map(|time| time.max(client.advisory_wait.start));
             let outage_time = self.store_outage_time.min(cut_off_time.unwrap_or(Duration::MAX));
             let quota_time = self.quota_revocation_times.get(&client_id).copied();
-            let barrier_start_time = self.commit_barrier.get_wait_start_time(client_id);
+            let barrier_start_time = self.commit_barriers.get_wait_start_time(client_id);
             let barrier_time =
                 cut_off_time.zip(barrier_start_time).map(|(time, start_time)| time.max(start_time));
             let lock_time =
