@@ -34,4 +34,20 @@
 
 That run did not record whether the killed workers had a task; the script now counts the running attempts. With the intent log on, a smaller run passed too: 200 clients and 3,000 trees of 134,000 files,
 with four attempts running on four workers at the kill. It had the dev profile and an overloaded host, so its times say nothing. **4,000 clients were not run with the intent log.**
-The hard backlog limit and a full file system were not part of any run.
+
+### At the hard backlog limit, and 95% full
+
+The same kills with 200 clients, 3 servers, 2 shard servers, 6 stores on tmpfs and 4 workers. The build had the dev profile and the host a load average of 55 to 67, so the times are rough. One run each, with full lifetimes.
+
+| | `backlog_soft_trees=1500 backlog_hard_trees=2400` | `--store-capacity 5GiB --fill-percent 95` | The same, with a longer pause |
+|---|---|---|---|
+| Offered files/s; pause, s | 4,000; 60 | 2,500; 35 | 4,000; 60 |
+| Backlog | 2,599 trees | 2,999 trees, 148 MB | 2,535 trees, 205 MB |
+| During the pause | No file starts in its last 11 s; the longest call waits 14.9 s | As offered | `ENOSPC` from 200 MB on, about half of the available space |
+| Running attempts at the kill | 4 | 5 | Not counted |
+| From the resume until the backlog is merged, s | 2.8 | 2.3 | 2.4, and files start again |
+| Wrong answers; errors; fences | 0; 0; 0 | 0; 0; 0 | 0; 7,621, of which the ten listed are `ENOSPC`; not counted |
+| `fsck --read-data` | Clean | Clean | Not run, since the script stops after an error |
+
+The limit is passed by one cut, since it counts finalized trees. A backlog costs twice its size, for its copy in the main tree, so a pause on a full file system ends in `ENOSPC` and not in a wait.
+The first attempt missed the backlog: the script's `status` took longer than the merge. It now follows the leader's log.
