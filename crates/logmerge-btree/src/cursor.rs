@@ -13,11 +13,23 @@ use logmerge_format::{BlockError, Child, Item, Key, KeyRange, Leaf, NodeRef, Par
 
 use crate::NodeReader;
 
+/// Removes the items below `key` from `leaves`, which have the non-empty index ranges of their unread items.
+pub(crate) fn skip_items(leaves: &mut VecDeque<(Arc<Leaf>, Range<usize>)>, key: &Key) {
+    while let Some((leaf, indexes)) = leaves.front_mut() {
+        indexes.start = indexes.start.max(leaf.find_lower_bound(key.as_bytes()));
+        if indexes.start < indexes.end {
+            return;
+        }
+        leaves.pop_front();
+    }
+}
+
 /// Reads the items of a key range in order, delete markers included.
 pub struct Cursor {
     reader: NodeReader,
     range: KeyRange,
     readahead_bytes: u64,
+    initial_readahead_bytes: u64,
     max_readahead_bytes: u64,
     /// The path from a synthetic parent of the root, with the indexes of each parent's unvisited children.
     parents: Vec<(Arc<Parent>, Range<usize>)>,
@@ -34,6 +46,7 @@ impl Cursor {
             parents: root.filter(|_| !range.is_empty()).map(wrap_root).into_iter().collect(),
             range,
             readahead_bytes: readahead_bytes as u64,
+            initial_readahead_bytes: readahead_bytes as u64,
             max_readahead_bytes: readahead_bytes as u64,
             leaves: VecDeque::new(),
         }
@@ -42,6 +55,25 @@ impl Cursor {
     /// Lets the readahead grow by the bytes already read, up to `max_readahead_bytes`.
     pub fn with_growing_readahead(self, max_readahead_bytes: usize) -> Self {
         Self { max_readahead_bytes: self.readahead_bytes.max(max_readahead_bytes as u64), ..self }
+    }
+
+    /// Skips the items below `key`, and reads no node for them. Skipping an unread node resets the readahead.
+    pub fn seek(&mut self, key: &Key) {
+        if *key <= self.range.start {
+            return;
+        }
+        self.range.start = key.clone();
+        skip_items(&mut self.leaves, key);
+        for (depth, (parent, unvisited)) in self.parents.iter_mut().enumerate() {
+            let child_index = parent.find_child_index(key);
+            if child_index >= unvisited.start {
+                if child_index > unvisited.start || parent.children[child_index].node.level > 0 {
+                    self.readahead_bytes = self.initial_readahead_bytes;
+                }
+                unvisited.start = child_index.min(unvisited.end);
+                return self.parents.truncate(depth + 1);
+            }
+        }
     }
 
     /// Returns a copy of the next item.

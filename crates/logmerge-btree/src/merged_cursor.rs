@@ -9,6 +9,7 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use logmerge_format::{BlockError, Item, Key, KeyRange, Leaf, NodeRef, Sequence};
 
+use crate::cursor::skip_items;
 use crate::{Cursor, NodeReader};
 
 /// Trees that a scan reads concurrently.
@@ -58,6 +59,13 @@ impl TreeCursor {
         Ok(())
     }
 
+    fn seek(&mut self, key: &Key) {
+        skip_items(&mut self.leaves, key);
+        if let Some(cursor) = self.cursor.as_mut().filter(|_| self.leaves.is_empty()) {
+            cursor.seek(key);
+        }
+    }
+
     fn pop_item(&mut self) -> Option<Item> {
         let (leaf, indexes) = self.leaves.front_mut()?;
         let item = leaf.get_item(indexes.next()?).to_item();
@@ -97,7 +105,40 @@ impl MergedCursor {
 
     /// Returns the newest version of the next key that is not deleted. The cursor is unusable after an error.
     pub async fn next_item(&mut self) -> Result<Option<Item>, BlockError> {
-        while let Some(newest) = self.pop_head().await? {
+        self.next_item_below(&Key::maximum()).await
+    }
+
+    /// Skips the items below `range`, and returns the next one if it is in `range`. The cursor never moves back.
+    pub async fn next_item_in(&mut self, range: &KeyRange) -> Result<Option<Item>, BlockError> {
+        if self.has_head_below(&range.start) {
+            self.seek(&range.start).await?;
+        }
+        self.next_item_below(&range.end).await
+    }
+
+    fn has_head_below(&self, key: &Key) -> bool {
+        self.heads.peek().is_some_and(|head| head.key.0 < *key)
+    }
+
+    async fn seek(&mut self, key: &Key) -> Result<(), BlockError> {
+        let mut cursor_indexes = Vec::new();
+        while self.has_head_below(key)
+            && let Some(CursorHead { cursor_index, .. }) = self.heads.pop()
+        {
+            self.cursors[cursor_index].seek(key);
+            cursor_indexes.push(cursor_index);
+        }
+        if cursor_indexes.iter().any(|&index| self.cursors[index].needs_leaves(1)) {
+            self.read_all_trees(1).await?;
+        }
+        cursor_indexes.into_iter().for_each(|cursor_index| self.push_head(cursor_index));
+        Ok(())
+    }
+
+    async fn next_item_below(&mut self, end_key: &Key) -> Result<Option<Item>, BlockError> {
+        while self.has_head_below(end_key)
+            && let Some(newest) = self.pop_head().await?
+        {
             while self.heads.peek().is_some_and(|head| head.key == newest.key) {
                 self.pop_head().await?;
             }

@@ -180,12 +180,7 @@ impl Inode {
 
     /// `time` is the time item, if this is a directory that has one.
     pub fn to_complete_attributes(&self, time: Option<DirectoryTimeValue>) -> Attributes {
-        let mut attributes = self.to_attributes();
-        if let Some(time) = time {
-            attributes.mtime = time.mtime;
-            attributes.ctime = attributes.ctime.max(time.ctime.into());
-        }
-        attributes
+        self.to_attributes().with_directory_time(time)
     }
 }
 

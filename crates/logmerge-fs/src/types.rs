@@ -2,7 +2,7 @@
 
 use std::ffi::OsString;
 
-use logmerge_format::{InodeNumber, InodeValue, Timestamp};
+use logmerge_format::{DirectoryTimeValue, InodeNumber, InodeValue, Timestamp};
 
 /// The largest file size.
 pub const MAX_FILE_BYTES: u64 = i64::MAX as u64;
@@ -76,7 +76,8 @@ pub struct Attributes {
 }
 
 impl Attributes {
-    pub(crate) fn new(inode: InodeNumber, file_type: FileType, value: &InodeValue) -> Self {
+    /// The attributes in an inode item.
+    pub fn new(inode: InodeNumber, file_type: FileType, value: &InodeValue) -> Self {
         Self {
             inode,
             file_type,
@@ -91,6 +92,11 @@ impl Attributes {
             mtime: value.mtime,
             ctime: value.ctime,
         }
+    }
+
+    /// Applies `time`, which is the time item if this is a directory that has one.
+    pub fn with_directory_time(self, time: Option<DirectoryTimeValue>) -> Self {
+        time.map_or(self, |time| Self { mtime: time.mtime, ctime: self.ctime.max(time.ctime.into()), ..self })
     }
 }
 
