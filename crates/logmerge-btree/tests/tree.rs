@@ -251,3 +251,35 @@ async fn builder_keeps_referenced_leaves_in_order() {
     assert_eq!(collect_items(Cursor::new(&reader, root, KeyRange::for_all_keys(), 0)).await, items);
     assert_eq!(build_root(&mut store, Vec::new(), 64).await, Ok(None));
 }
+
+#[tokio::test]
+async fn merged_cursor_skips_to_ascending_ranges_without_reading_the_gaps() {
+    let (mut store, reader, main_root) = create_tree(20_000).await;
+    let (mut random, mut roots) = (SmallRng::seed_from_u64(1), vec![main_root]);
+    let mut model =
+        BTreeMap::from_iter(create_items(0..20_000, 1).into_iter().map(|item| (item.key.clone(), item)));
+    for sequence in 2..12 {
+        let mut items = create_items((0..21_000).filter(|_| random.random_ratio(1, 50)), sequence);
+        items.iter_mut().step_by(2).for_each(|item| item.value = None);
+        roots.push(insert_items(&reader, &mut store, None, &items, SMALL_NODES).await.unwrap());
+        model.extend(items.into_iter().map(|item| (item.key.clone(), item)));
+    }
+    for max_gap in [3, 30, 300, 10_000] {
+        let initial_read_count = store.get_counters().read_count;
+        let mut cursor =
+            MergedCursor::open(&reader, roots.clone(), &KeyRange::for_all_keys(), 0).await.unwrap();
+        let mut end = 0;
+        while end < 22_000 {
+            let start = end + random.random_range(0..max_gap);
+            end = start + random.random_range(0..20);
+            let range = KeyRange::new(create_key(start), create_key(end));
+            for (_, item) in model.range(range.to_std_range()).filter(|(_, item)| !item.is_deleted()) {
+                assert_eq!(cursor.next_item_in(&range).await.unwrap().as_ref(), Some(item));
+            }
+            assert_eq!(cursor.next_item_in(&range).await.unwrap(), None);
+        }
+        let read_count = (store.get_counters().read_count - initial_read_count) as usize;
+        let max_read_count = store.list_blocks().len() / if max_gap == 10_000 { 5 } else { 1 };
+        assert!(read_count <= max_read_count, "max_gap={max_gap}, read_count={read_count}");
+    }
+}

@@ -76,6 +76,9 @@ pub struct Attributes {
 }
 
 impl Attributes {
+    /// The unit of `st_blocks`.
+    pub const SECTOR_BYTES: u64 = 512;
+
     /// The attributes in an inode item.
     pub fn new(inode: InodeNumber, file_type: FileType, value: &InodeValue) -> Self {
         Self {
@@ -92,6 +95,11 @@ impl Attributes {
             mtime: value.mtime,
             ctime: value.ctime,
         }
+    }
+
+    /// Returns `st_blocks`.
+    pub fn count_sectors(&self) -> u64 {
+        self.allocated_bytes.div_ceil(Self::SECTOR_BYTES)
     }
 
     /// Applies `time`, which is the time item if this is a directory that has one.

@@ -9,7 +9,7 @@ use std::ops::AddAssign;
 use std::sync::Arc;
 
 use logmerge_format::InodeNumber;
-use logmerge_fs::FileType;
+use logmerge_fs::{Attributes, FileType};
 use logmerge_rpc::Transport;
 use serde::{Deserialize, Serialize};
 
@@ -19,8 +19,6 @@ use crate::{
     Match, ProgressCallback, Query, RelativePath, ScanError, ScanOptions, SkippedNames, run_on_held_view,
 };
 
-/// The unit of `st_blocks`.
-const SECTOR_BYTES: u64 = 512;
 const LINK_BATCH_COUNT: usize = 1024;
 
 /// Sums saturate, which those of sparse files can.
@@ -94,8 +92,7 @@ impl UsageCounter {
                 OwnerKind::User => attributes.uid,
                 OwnerKind::Group => attributes.gid,
             });
-            let allocated_bytes =
-                attributes.allocated_bytes.div_ceil(SECTOR_BYTES).saturating_mul(SECTOR_BYTES);
+            let allocated_bytes = attributes.count_sectors().saturating_mul(Attributes::SECTOR_BYTES);
             let usage = DiskUsage { allocated_bytes, size_bytes: attributes.size_bytes, inode_count: 1 };
             let mut row = UsageRow { path, owner_id, usage };
             if attributes.link_count > 1 {

@@ -9,6 +9,8 @@ mod metrics_endpoint;
 mod mount_control;
 mod mount_table;
 mod options;
+mod owners;
+mod path_arguments;
 mod process;
 mod progress;
 mod service_manager;
@@ -64,6 +66,10 @@ enum Command {
     Status(status::Arguments),
     /// Show rates, the backlog and the most contended directories, continuously
     Top(top::Arguments),
+    /// Sum the space that a directory tree uses, by directory and owner
+    Du(scan::du::Arguments),
+    /// List the files of a directory tree, by name, type, owner, size and age
+    Find(scan::find::Arguments),
     /// Check the file system
     Fsck(fsck::Arguments),
     /// Run a workload through mounts or library clients, and check every answer
@@ -96,7 +102,7 @@ impl Command {
     /// Each further thread of a mount or a worker adds memory and cross-core wake-ups.
     fn get_max_thread_count(&self) -> usize {
         match self {
-            Self::Bench(_) | Self::Fsck(_) => usize::MAX,
+            Self::Bench(_) | Self::Fsck(_) | Self::Du(_) | Self::Find(_) => usize::MAX,
             Self::Server(_) | Self::ShardServer(_) => 4,
             Self::Store(_) => 8,
             Self::Mount(_) => 2,
@@ -125,6 +131,8 @@ impl Command {
             Self::Umount(arguments) => umount::run(arguments).await,
             Self::Resume(arguments) => resume::run(arguments).await,
             Self::Status(arguments) => status::run(arguments, options).await,
+            Self::Du(arguments) => scan::du::run(arguments, options).await,
+            Self::Find(arguments) => scan::find::run(arguments, options).await,
             Self::Fsck(arguments) => fsck::run(arguments, options).await,
             Self::Bench(arguments) => logmerge_bench::run_benchmark(arguments, options.config.clone()).await,
             Self::Faults(arguments) => commands::faults::run(arguments).await,

@@ -10,7 +10,6 @@ use logmerge_fs::{
 };
 
 pub const PAGE_BYTES: u32 = 4096;
-const SECTOR_BYTES: u64 = 512;
 const NANOSECONDS_PER_SECOND: i128 = 1_000_000_000;
 
 const FILE_TYPES: [(FileType, fuser::FileType); 7] = [
@@ -61,7 +60,7 @@ pub fn to_fuse_attributes(attributes: &Attributes) -> FileAttr {
     FileAttr {
         ino: fuser::INodeNo(attributes.inode.0),
         size: attributes.size_bytes,
-        blocks: attributes.allocated_bytes.div_ceil(SECTOR_BYTES),
+        blocks: attributes.count_sectors(),
         atime: to_system_time(attributes.atime),
         mtime: to_system_time(attributes.mtime),
         ctime: to_system_time(attributes.ctime),

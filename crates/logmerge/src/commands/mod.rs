@@ -13,6 +13,7 @@ pub mod mount;
 pub mod quota;
 pub mod recover;
 pub mod resume;
+pub mod scan;
 pub mod server;
 pub mod servers;
 pub mod shard_server;

@@ -14,6 +14,7 @@ mod monitoring;
 mod posix;
 mod quotas;
 mod repair;
+mod scans;
 mod server_restarts;
 mod service_manager;
 mod shutdown;

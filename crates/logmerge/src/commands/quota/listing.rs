@@ -6,7 +6,8 @@ use std::path::PathBuf;
 use logmerge_format::{InodeNumber, QuotaId};
 use logmerge_rpc::messages::QuotaStatus;
 use logmerge_runtime::ByteSize;
-use nix::unistd::{Group, User};
+
+use crate::owners::{find_group_name, find_user_name};
 
 /// An absent usage is unknown, and an absent limit is unlimited.
 #[derive(serde::Serialize)]
@@ -25,12 +26,8 @@ impl QuotaRow {
     pub fn new(status: &QuotaStatus, paths: &BTreeMap<InodeNumber, PathBuf>) -> Self {
         let path = status.directory.and_then(|directory| paths.get(&directory));
         let (kind, id, name) = match status.id {
-            QuotaId::User(uid) => {
-                ("user", uid, User::from_uid(uid.into()).ok().flatten().map(|user| user.name))
-            }
-            QuotaId::Group(gid) => {
-                ("group", gid, Group::from_gid(gid.into()).ok().flatten().map(|group| group.name))
-            }
+            QuotaId::User(uid) => ("user", uid, find_user_name(uid)),
+            QuotaId::Group(gid) => ("group", gid, find_group_name(gid)),
             QuotaId::Project(project_id) => {
                 ("project", project_id.0, path.map(|path| path.display().to_string()))
             }

@@ -102,7 +102,8 @@ impl QuotaTool {
             Subject::Id(id) => id,
             Subject::Directory(path) => {
                 spinner.set_message("assigning each inode of the tree to the project");
-                let directory = resolve_directory(self.get_client().await?, path).await?;
+                let directory =
+                    resolve_directory(self.transport.config(), self.get_client().await?, path).await?;
                 match self.find_project(directory).await? {
                     Some(QuotaStatus { id, used: Some(_), .. }) => id,
                     _ => (self.create_project(directory).await)
@@ -121,7 +122,8 @@ impl QuotaTool {
         let QuotaStatus { id, directory, limit, .. } = match target.get_subject() {
             Subject::Id(id) => self.admin.get_quota(id).await?,
             Subject::Directory(path) => {
-                let directory = resolve_directory(self.get_client().await?, path).await?;
+                let directory =
+                    resolve_directory(self.transport.config(), self.get_client().await?, path).await?;
                 let project = self.find_project(directory).await?;
                 project
                     .with_context(|| format!("the directory is not the top of a project (path={path:?})"))?
