@@ -175,3 +175,22 @@ meanwhile. The request had a fixed deadline of 11.5 leases, which three such rou
 `system_calls_stay_within_their_round_trips` began to give 5 steps for one `mkdir`, against a limit of 1, on every run. A trace showed the same single lock request as before, just after a periodic cut and its merge.
 The test merged before each series to exclude that, but a forced cut does not restart the periodic timer, so the test had passed only because that cut fell into a repetition that it does not assert.
 It now pauses merging during each series. Its limits are unchanged.
+
+## Space that did not return within 120 s (850d008a)
+
+CI refused this commit for `faults::kernel_caches_are_coherent_with_the_default_lease`, after 203 s, and its output lacked the message. The test takes 84 s, so a step near its end had used the
+harness's timeout of 120 s. Of the first 86 copies to end, run 50 at a time, 5 failed, each in "all space to return", with 3 to 7 items and 6 to 217 KB left.
+
+The first guess was that the final removal had met a file that a mount still had open, and that a sweep could be taught to delete orphans younger than the last fence. That was wrong.
+A build that logged each new orphan showed that the random workload makes them, by removing files that another mount has open, and the harness kills every node about 2 s after that workload.
+An orphan of the last seconds is then older than the crash. The new leader cannot know whether a silent mount has it open, and spares all orphans for 18 leases, as the manual says.
+That is 27 s in the other fault tests, and 180 s in this one. With a timeout of 4 min, 1 of 30 copies took that path, and its space returned 182 s after the kill.
+
+| Option | Outcome |
+|---|---|
+| Shorten the pause | No: a fenced mount would lose its removed open files, which the replay promises to keep |
+| End the pause when a new process mounts the same path | No: the old process may be alive behind a lazy unmount |
+| Let the last closer delete an orphan | Not built. It needs a new message, and makes the case rarer without removing it |
+| **Give that step the documented bound: at least 20 leases** | Chosen. The test was wrong, since it demanded 12 leases. The other fault tests keep their 120 s, which is 80 leases |
+
+The test had passed in every whole run that we made. A failure rate of 3 to 6% shows only in repeats, and one copy costs 0.3 cores.

@@ -9,6 +9,10 @@ use super::harness::{Harness, print_step};
 use super::load::DEFAULT_DIRECTORY_NAME;
 use crate::local_cluster::NodeRole;
 
+/// A crashed mount could rejoin with a removed file open, so the leader spares all orphans for 18 leases after the kill of
+/// every node. The other two are for the sweep and the merge.
+const SPACE_RETURN_LEASES: u32 = 20;
+
 impl Harness {
     pub(super) async fn run_final_checks(&mut self) -> anyhow::Result<()> {
         print_step("reading every object")?;
@@ -69,7 +73,9 @@ impl Harness {
                 && stored_bytes == REPLICA_COUNT as u64 * status.space.used_bytes
         };
         let admin = self.admin.clone();
-        let status = self.run_step("all space to return", admin.wait_for_status(has_no_leak)).await?;
+        let timeout = self.get_timeout().max(self.transport.config().settings.lease * SPACE_RETURN_LEASES);
+        let status =
+            self.run_step_within(timeout, "all space to return", admin.wait_for_status(has_no_leak)).await?;
         print_step(format_args!(
             "no block is leaked (used_bytes={}, item_count={})",
             status.space.used_bytes, status.main_tree.items

@@ -72,7 +72,7 @@ pub struct HarnessOptions {
     /// The most random requests per second on each mount
     #[arg(long, value_name = "COUNT", default_value_t = 200, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
-    /// How long each step of a recovery or of the final checks may take
+    /// How long each step of a recovery or of the final checks may take. The return of all space gets at least 20 leases
     #[arg(long, value_name = "DURATION", default_value = "2min", value_parser = humantime::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
@@ -168,8 +168,17 @@ impl Harness {
         name: &str,
         step: impl Future<Output = anyhow::Result<T>>,
     ) -> anyhow::Result<T> {
+        self.run_step_within(self.options.timeout, name, step).await
+    }
+
+    pub async fn run_step_within<T>(
+        &mut self,
+        step_timeout: Duration,
+        name: &str,
+        step: impl Future<Output = anyhow::Result<T>>,
+    ) -> anyhow::Result<T> {
         let (mut step, start_time) = (std::pin::pin!(step), Instant::now());
-        while start_time.elapsed() < self.options.timeout {
+        while start_time.elapsed() < step_timeout {
             self.nodes.collect_exits()?;
             self.nodes.start_all_nodes()?;
             if let Ok(result) = timeout(POLL_INTERVAL, &mut step).await {
@@ -177,7 +186,7 @@ impl Harness {
             }
         }
         let status = timeout(self.transport.config().settings.lease, self.admin.get_status()).await;
-        bail!("waiting for {name} timed out (timeout={:?}, status={status:?})", self.options.timeout)
+        bail!("waiting for {name} timed out (timeout={step_timeout:?}, status={status:?})")
     }
 
     pub fn get_timeout(&self) -> Duration {
