@@ -25,14 +25,14 @@ def run_test(binary, directory, is_control):
             start_time = time.monotonic()
             os.pread(descriptor, 4096, 0)
             durations.append(time.monotonic() - start_time)
-        return round(sorted(durations)[500] * 1e6)
+        return sorted(durations)[500] * 1e6
 
     before = measure_median_microseconds()
     if not is_control:
         mapping = mmap.mmap(other_descriptor, 4096)
         mapping.read_byte()
     after = measure_median_microseconds()
-    print(f"expected: a similar latency\nactual:   before={before} us, after={after} us")
+    print(f"expected: a similar latency\nactual:   before={before:.1f} us, after={after:.1f} us")
     return after > 5 * before
 
 
