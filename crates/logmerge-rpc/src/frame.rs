@@ -174,6 +174,8 @@ mod tests {
         fuzz_message::<ClientHostMessage>();
         fuzz_message::<ServerHostMessage>();
         fuzz_message::<ServerRequest>();
+        fuzz_message::<crate::messages::SnapshotRequest>();
+        fuzz_message::<crate::messages::SnapshotResponse>();
         fuzz_message::<Result<ServerResponse, ServerError>>();
     }
 

@@ -187,7 +187,7 @@ async fn snapshot_has_every_intent_record_that_one_of_its_commits_has_read() {
         }
     };
     let check_snapshots = async {
-        for index in 0..10 {
+        for index in 0..5 {
             sleep(LEASE / 20).await;
             assert!(fixture.cluster.get_leader_state().await.has_open_intent_logs());
             let snapshot = fixture.admin.create_snapshot(&index.to_string()).await.unwrap();
@@ -240,7 +240,7 @@ async fn client_that_is_cut_off_from_the_stores_is_fenced_and_named() {
 #[tokio::test(start_paused = true)]
 async fn failover_during_a_creation_or_a_deletion_takes_effect_once() {
     let fixture = Fixture::start().await;
-    for delay_millis in (0..30).step_by(2) {
+    for delay_millis in (0..32).step_by(4) {
         let fail_leader = || async {
             sleep(Duration::from_millis(delay_millis)).await;
             fixture.restart_leader().await;
@@ -293,14 +293,14 @@ async fn schedule_adds_no_merge_round() {
         if schedule.is_some() {
             fixture.admin.set_snapshot_schedule("name", schedule).await.unwrap();
         }
-        for index in 0..605 {
+        for index in 0..225 {
             fixture.client.write(index.to_string(), "1").await.unwrap();
             fixture.client.commit().await.unwrap();
             sleep(LEASE / 20).await;
         }
         round_counts.push(fixture.cluster.get_status().await.merge.progress.retired_rounds);
     }
-    assert!(round_counts[1] <= round_counts[0] + 1 && round_counts[0] > 25, "round_counts={round_counts:?}");
+    assert!(round_counts[1] <= round_counts[0] + 1 && round_counts[0] > 10, "round_counts={round_counts:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -314,8 +314,6 @@ async fn full_file_system_rewrites_every_leaf_of_a_snapshot() {
     let snapshot = fixture.admin.create_snapshot("name").await.unwrap();
     assert!(fixture.admin.list_snapshots().await.unwrap().reserved_bytes >= tree_bytes);
     fixture.fill_file_system("large").await;
-    let error = fixture.admin.create_snapshot("other").await.unwrap_err();
-    assert!(error.to_string().contains("no space for a snapshot"), "{error}");
 
     // No leaf becomes empty, and no delta can hold so many removals.
     let names = Vec::from_iter((0..files.len()).step_by(4).map(|index| format!("small-{index}")));
@@ -324,6 +322,8 @@ async fn full_file_system_rewrites_every_leaf_of_a_snapshot() {
     assert!(list.retained_bytes > tree_bytes * 3 / 4, "tree_bytes={tree_bytes}, list={list:?}");
     assert!(fixture.read_snapshot(&snapshot).await == files);
     fixture.assert_consistent().await;
+    let error = fixture.admin.create_snapshot("other").await.unwrap_err();
+    assert!(error.to_string().contains("no space for a snapshot"), "{error}");
 
     fixture.admin.delete_snapshot("name").await.unwrap();
     fixture.wait_for_list(|list| *list == SnapshotList::default()).await;

@@ -3,9 +3,9 @@
 //! Checkpoints are taken of the resulting states. A checkpoint's own bytes are not mutated here: checksums reject such a file before
 //! it is decoded.
 
-use logmerge_format::{AttemptId, Key};
+use logmerge_format::{AttemptId, Key, SnapshotId};
 use logmerge_fuzz::{limit_allocations, mutate_bytes, run_cases};
-use logmerge_rpc::messages::{HostId, HostSpec, LeakedBlocks, LostNode, ShardKey};
+use logmerge_rpc::messages::{HostId, HostSpec, LeakedBlocks, LostNode, ShardKey, SnapshotSchedule};
 use rand::prelude::*;
 
 use super::*;
@@ -127,13 +127,45 @@ const STEPS: &[Step] = &[
     |_| Command::RemoveProcess(CLIENT),
 ];
 
+fn build_creation(state: &ClusterState) -> Command {
+    let spec = SnapshotSpec { name: state.applied_index.to_string(), ..SnapshotSpec::default() };
+    Command::Snapshot(SnapshotCommand::Create(Box::new(spec)))
+}
+
+fn release_data_block(state: &ClusterState) -> Command {
+    let number = state.get_last_applied_transaction(CLIENT) + 1;
+    let mut record = state.build_record(number, None, build_root(SegmentId(7), 0));
+    record.released_blocks.push(build_block(SegmentId(8), 4));
+    Command::Commit { client_id: CLIENT, record }
+}
+
+/// Two snapshots retain a freed data block and a leaked one. The first also retains the discarded main root.
+fn list_snapshot_steps() -> Vec<Step> {
+    let mut steps = STEPS.to_vec();
+    // After the first cut, and after a commit that starts a new tree.
+    steps.insert(12, build_creation);
+    steps.splice(17..17, [build_creation, release_data_block]);
+    steps.extend::<[Step; 4]>([
+        |_| {
+            let schedule = SnapshotSchedule { interval: Duration::from_secs(60), keep_count: 1 };
+            Command::Snapshot(SnapshotCommand::SetSchedule {
+                name: "name".to_owned(),
+                schedule: Some(schedule),
+            })
+        },
+        |_| Command::Snapshot(SnapshotCommand::Delete(SnapshotId(2))),
+        |_| Command::Snapshot(SnapshotCommand::Delete(SnapshotId(1))),
+        |_| Command::Snapshot(SnapshotCommand::Reclaim { segment_count: 10 }),
+    ]);
+    steps
+}
+
 fn is_refusal(output: &Output) -> bool {
     matches!(output, Output::Invalid(_) | Output::Merge(MergeOutput::Refused(_) | MergeOutput::StaleEpoch(_)))
 }
 
 /// Returns each encoded command, with the state before it.
-fn create_valid_log() -> Vec<(ClusterState, Vec<u8>)> {
-    let mut state = ClusterState::default();
+fn create_valid_log(mut state: ClusterState, steps: &[Step]) -> Vec<(ClusterState, Vec<u8>)> {
     let apply_step = |step: &Step| {
         let (previous_state, command) = (state.clone(), step(&state));
         let output = state.apply_next_command(command.clone());
@@ -142,7 +174,7 @@ fn create_valid_log() -> Vec<(ClusterState, Vec<u8>)> {
         assert!(!is_refusal(&output) && !is_commit_refused, "command={command:?}, output={output:?}");
         (previous_state, encode_checkpoint(&command))
     };
-    STEPS.iter().map(apply_step).collect()
+    steps.iter().map(apply_step).collect()
 }
 
 /// Makes the reads of a leader, which serves only after it has created the cluster map.
@@ -153,6 +185,8 @@ fn read_state(state: &ClusterState) {
     state.build_view(&[KeyRange::for_all_keys(), KeyRange::for_directory(InodeNumber::ROOT)], 2);
     state.get_merge_inputs(state.last_cut_number());
     state.get_backlog_status();
+    state.list_snapshots();
+    state.ledger.iterate_current_segments(0..u64::MAX).for_each(drop);
     state.ledger.read_page(state.cluster_map(), StoreId(1), 0);
     state.ledger.read_changes(state.cluster_map(), StoreId(1), 0);
     let segment_bytes: u64 = state.iterate_segment_sizes().map(|(_, size_bytes)| size_bytes).sum();
@@ -161,7 +195,24 @@ fn read_state(state: &ClusterState) {
 
 #[test]
 fn mutated_log_applies_without_a_panic_and_equally_after_a_checkpoint() {
-    let log = create_valid_log();
+    apply_mutated_logs(&create_valid_log(ClusterState::default(), STEPS));
+}
+
+#[test]
+fn mutated_log_with_snapshots_applies_without_a_panic_and_equally_after_a_checkpoint() {
+    let mut state = ClusterState::default();
+    state.raise_version(Version::SNAPSHOTS);
+    Version::SNAPSHOTS.run_codec(|| {
+        let log = create_valid_log(state, &list_snapshot_steps());
+        assert_eq!(
+            log.last().unwrap().0.get_retained_bytes(),
+            3 * (u64::from(BLOCK_BYTES) + BLOCK_OVERHEAD_BYTES)
+        );
+        apply_mutated_logs(&log);
+    });
+}
+
+fn apply_mutated_logs(log: &[(ClusterState, Vec<u8>)]) {
     run_cases(4_000, |random| {
         let first_index = random.random_range(0..log.len());
         let mut state = log[first_index].0.clone();

@@ -120,4 +120,7 @@ impl ClusterState {
 fn mutated_commands_and_checkpoints_decode_without_a_panic_or_large_allocation() {
     logmerge_fuzz::fuzz_message::<Command>();
     logmerge_fuzz::fuzz_message::<ClusterState>();
+    Version::LATEST.run_codec(logmerge_fuzz::fuzz_message::<Command>);
+    logmerge_fuzz::fuzz_message::<Snapshots>();
+    logmerge_fuzz::fuzz_message::<retention::Retention>();
 }
