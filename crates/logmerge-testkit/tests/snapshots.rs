@@ -8,8 +8,8 @@ use logmerge_check::fsck::{FsckOptions, check_cluster};
 use logmerge_format::Version;
 use logmerge_fs::{FileSystem, InodeNumber, Options, SnapshotCache};
 use logmerge_rpc::messages::{
-    MAX_SCHEDULE_COUNT, ServerRequest, SnapshotInfo, SnapshotList, SnapshotRequest, SnapshotSchedule,
-    SnapshotTree,
+    MAX_SCHEDULE_COUNT, ServerRequest, ServerResponse, SnapshotInfo, SnapshotList, SnapshotRequest,
+    SnapshotResponse, SnapshotSchedule, SnapshotTree,
 };
 use logmerge_rpc::{Role, ServerClient};
 use logmerge_runtime::{ByteSize, Settings};
@@ -256,6 +256,23 @@ async fn failover_during_a_creation_or_a_deletion_takes_effect_once() {
         fixture.cluster.wait_until_healthy().await;
     }
     fixture.assert_consistent().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn next_leader_answers_a_repeated_creation_with_the_same_snapshot() {
+    let fixture = Fixture::start().await;
+    for _ in 0..2 {
+        let request = ServerRequest::Snapshot(SnapshotRequest::Create { name: "name".to_owned(), nonce: 1 });
+        let response = loop {
+            match fixture.cluster.call_leader(request.clone()).await {
+                ServerResponse::Snapshot(SnapshotResponse::InProgress) => {}
+                response => break response,
+            }
+        };
+        let is_first = matches!(&response, ServerResponse::Snapshot(SnapshotResponse::Created(snapshot)) if snapshot.id.0 == 1);
+        assert!(is_first, "{response:?}");
+        fixture.restart_leader().await;
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -115,6 +115,8 @@ impl Context {
 
         let _release = scopeguard::guard((), |()| self.next_snapshot_reserve.store(0, Ordering::Relaxed));
         let _exclusion = self.intents.opening_lock.write().await;
+        // Each repetition of a revocation makes its client close its segments again.
+        let mut revocation_time = Instant::now();
         let (name, creation_time) = loop {
             let (state, creation_time) = (read_state().await, self.reference_clock.get_wall_time());
             let name = origin.build_name(creation_time);
@@ -129,7 +131,10 @@ impl Context {
                      (has_space={has_space}, has_open_intent_logs={has_open_logs})"
                 )));
             }
-            self.revoke_all_intent_segments(&state);
+            if Instant::now() >= revocation_time {
+                revocation_time = Instant::now() + self.get_intent_tick_interval();
+                self.revoke_all_intent_segments(&state);
+            }
             self.wait_for_snapshot_poll().await;
         };
         let schedule_name = origin.get_schedule_name();

@@ -5,6 +5,7 @@ mod seal;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use futures::future::try_join_all;
 use logmerge_format::{ClientId, SegmentId, StoreId};
@@ -152,8 +153,12 @@ impl Context {
         try_join_all(client_ids.into_iter().map(free_segments)).await.map(drop)
     }
 
+    pub(super) fn get_intent_tick_interval(&self) -> Duration {
+        self.environment.settings.get_retry_base() / TICKS_PER_LEASE
+    }
+
     async fn wait_for_intent_tick(&self) {
-        sleep(self.environment.settings.get_retry_base() / TICKS_PER_LEASE).await;
+        sleep(self.get_intent_tick_interval()).await;
     }
 }
 
