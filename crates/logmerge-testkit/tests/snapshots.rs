@@ -120,6 +120,7 @@ impl Fixture {
         self.cluster.kill_node(leader);
         self.cluster.wait_for_leader().await;
         self.cluster.start_node(leader).await;
+        self.cluster.wait_until_healthy().await;
     }
 
     async fn assert_consistent(&self) {
@@ -247,13 +248,11 @@ async fn failover_during_a_creation_or_a_deletion_takes_effect_once() {
         };
         let files = fixture.write_files("file", 3, BLOCK_FILE_BYTES).await;
         let (snapshot, ()) = tokio::join!(fixture.admin.create_snapshot("name"), fail_leader());
-        fixture.cluster.wait_until_healthy().await;
         fixture.remove_files(files.keys()).await;
         assert!(fixture.read_snapshot(&snapshot.unwrap()).await == files, "delay_millis={delay_millis}");
         let (result, ()) = tokio::join!(fixture.admin.delete_snapshot("name"), fail_leader());
         result.unwrap();
         fixture.wait_for_list(|list| *list == SnapshotList::default()).await;
-        fixture.cluster.wait_until_healthy().await;
     }
     fixture.assert_consistent().await;
 }
