@@ -17,6 +17,7 @@ pub(crate) struct ClientMetrics {
     pub inode_changes: Counter,
     pub lookups: Counter,
     pub lookup_log_trees: Counter,
+    pub name_readaheads: Counter,
     pub scans: Counter,
     pub detached_listings: Counter,
     pub commits: Counter,
@@ -71,6 +72,10 @@ impl ClientMetrics {
             ),
             lookups: register("client_lookups", "Item lookups that missed the item cache"),
             lookup_log_trees: register("client_lookup_log_trees", "Log trees read by item lookups"),
+            name_readaheads: register(
+                "client_name_readaheads",
+                "Names whose main tree nodes were read ahead during their lock request",
+            ),
             scans: register("client_scans", "Range scans that missed the item cache"),
             detached_listings: register(
                 "client_snapshot_scans",

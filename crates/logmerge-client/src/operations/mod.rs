@@ -6,6 +6,7 @@ pub(crate) mod background;
 pub(crate) mod chunks;
 mod effects;
 pub(crate) mod loader;
+mod name_readahead;
 mod parallel_attempt;
 mod quotas;
 mod recording;

@@ -8,6 +8,7 @@
 //!   is sent under its first ticket before the pins end. From then on the oldest operation loses nothing that it is granted.
 //!   An operation also keeps the credit that it has waited for while it obtains its locks again.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use logmerge_format::{BlockError, QuotaId};
@@ -17,6 +18,7 @@ use tokio::sync::oneshot;
 
 use super::access::StateAccess;
 use super::attempts::{Blocker, Body};
+use super::name_readahead::{NameReadahead, record_name_loads};
 use crate::contexts::{OperationContext, OperationId};
 use crate::data::LoadedBlocks;
 use crate::operations::background::is_in_background;
@@ -54,6 +56,7 @@ pub(crate) struct Runner<'a> {
     /// When the first of the operation's latest consecutive loads failed for lack of a replica.
     first_load_failure_time: Option<Duration>,
     blocks: LoadedBlocks,
+    name_readahead: NameReadahead<'a>,
     unpinned_round_count: usize,
     /// The operation passes the [`ReplayGate`](crate::replay::ReplayGate), and also runs while the client is closing.
     is_replay: bool,
@@ -67,6 +70,7 @@ impl<'a> Runner<'a> {
             read_retries: ReadRetries::default(),
             first_load_failure_time: None,
             blocks: LoadedBlocks::default(),
+            name_readahead: NameReadahead::default(),
             unpinned_round_count: 0,
             is_replay: false,
         }
@@ -157,7 +161,7 @@ impl<'a> Runner<'a> {
 
     /// Requests what the operation lacks. Returns `None` if it can only wait for the state to change.
     fn start_wait(
-        &self,
+        &mut self,
         state: &mut State,
         operation_id: OperationId,
         context: &mut OperationContext,
@@ -196,6 +200,7 @@ impl<'a> Runner<'a> {
             let locks = ranges.map(|range| (range, LockMode::Shared)).collect();
             return state.request_locks(Some(operation_id), &context.requests, locks).map(Wait::Grant);
         } else if !misses.needs_locks {
+            record_name_loads(state, &misses.loads);
             return (!misses.loads.is_empty()).then_some(Wait::Loads(Some(operation_id), misses.loads));
         }
         // The shard lets requests pass one whose revocation is overdue. New grants would then keep that range
@@ -222,15 +227,16 @@ impl<'a> Runner<'a> {
                 *mode != LockMode::Shared || !state.locks.held().is_held(range, *mode)
             });
         }
+        self.name_readahead.start_read(self.shared, state, &locks);
         state.request_locks(Some(operation_id), &context.requests, locks).map(Wait::Grant)
     }
 
     async fn wait_for_loads(
-        &self,
+        &mut self,
         operation_id: Option<OperationId>,
         loads: Vec<Load>,
     ) -> Result<(), ClientError> {
-        let mut loads = std::pin::pin!(self.shared.run_loads(operation_id, loads, &self.blocks));
+        let mut loads = pin!(self.shared.run_loads(operation_id, loads, &self.blocks));
         loop {
             match tokio::time::timeout(
                 self.shared.settings().compute_lock_timeouts().slow_load_timeout,
@@ -245,6 +251,13 @@ impl<'a> Runner<'a> {
     }
 
     pub async fn wait_for(&mut self, wait: Wait<'_>) -> Result<(), ClientError> {
+        let mut readahead = std::mem::take(&mut self.name_readahead);
+        let result = readahead.run_during(pin!(self.finish_wait(wait))).await;
+        self.name_readahead = readahead;
+        result
+    }
+
+    async fn finish_wait(&mut self, wait: Wait<'_>) -> Result<(), ClientError> {
         match wait {
             Wait::StateChange(changed) => changed.await,
             Wait::Grant(granted) => drop(granted.await),

@@ -1,9 +1,10 @@
 //! The default predictor, which combines the heuristics of this directory.
 
-use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange, NodeRef};
 use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Revocation};
 
 use super::loans::Loans;
+use super::main_tree_names::MainTreeNames;
 use super::offers::OfferHistory;
 use super::predictor::{LockPredictor, Offers, PeriodAction};
 use super::records::{RecordPolicy, list_deferred_ranges};
@@ -30,6 +31,7 @@ pub(super) struct LearningPredictor {
     usage: LockUsage,
     loans: Loans,
     scan: ScanLocks,
+    main_tree_names: MainTreeNames,
     volatile: VolatileLocks,
     offers: OfferHistory,
     records: RecordPolicy,
@@ -54,12 +56,21 @@ impl LockPredictor for LearningPredictor {
         self.usage.missed_names.record_miss(name)
     }
 
+    fn record_main_tree_load(&mut self, name: &Key) {
+        self.main_tree_names.record_load(name);
+    }
+
+    fn predict_main_tree_load(&self, name: &Key) -> Option<NodeRef> {
+        self.main_tree_names.predict_root(name)
+    }
+
     fn build_lock_spec(&mut self, view: LockView<'_>, required: KeyRange, mode: LockMode) -> LockSpec {
         self.usage.build_lock_spec(view, &mut self.scan, required, mode)
     }
 
     fn record_grant(&mut self, grant: &Grant) {
         self.scan.record_grant(grant);
+        self.main_tree_names.record_view(&grant.view);
         self.volatile.record_grant(grant);
         self.usage.record_grant_contents(grant);
         if grant.is_loan {

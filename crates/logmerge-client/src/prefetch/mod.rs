@@ -3,6 +3,7 @@
 mod footprints;
 mod learning;
 mod loans;
+mod main_tree_names;
 mod misses;
 mod name_prefixes;
 mod offers;

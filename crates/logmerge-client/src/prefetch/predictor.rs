@@ -1,6 +1,6 @@
 //! The interface between the lock protocol and its policy.
 
-use logmerge_format::{InodeNumber, Key, KeyRange};
+use logmerge_format::{InodeNumber, Key, KeyRange, NodeRef};
 use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Prefetch, Revocation};
 
 use crate::items::FrozenChanges;
@@ -43,6 +43,14 @@ pub(crate) trait LockPredictor: Send + Sync {
 
     /// Called when the load of `name` needs a view of its own. Returns the names around it that are to be loaded too.
     fn predict_name_loads(&mut self, _name: &Key) -> Option<KeyRange> {
+        None
+    }
+
+    /// Called when `name` was granted alone, and needs a load from the main tree.
+    fn record_main_tree_load(&mut self, _name: &Key) {}
+
+    /// Called when the lock of `name` is requested. Returns the main root from which its nodes are to be cached meanwhile.
+    fn predict_main_tree_load(&self, _name: &Key) -> Option<NodeRef> {
         None
     }
 

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 
 use crate::choose_peer;
 use crate::harness::{CLIENT_COUNT, Harness};
+use crate::mount::Mount;
 
 /// The files of each directory.
 const FILE_COUNT: u64 = 20;
@@ -125,4 +126,33 @@ async fn long_lived_churn_stays_within_its_costs() {
         ("client_revocations", 0.33),
         ("client_view_requests", 0.06),
     ]);
+}
+
+/// The shard has no item of these directories, so each rename must find its target absent in the main tree.
+#[tokio::test(start_paused = true)]
+async fn rename_into_a_merged_directory_overlaps_its_lock_request_and_its_read() {
+    const MERGED_FILE_COUNT: u64 = 20_000;
+    let harness = &Harness::start([]).await;
+    let format_path = |seed: u64| {
+        let mut random = StdRng::seed_from_u64(seed);
+        format!("results/{:032x}{}.bam", random.random::<u128>(), "x".repeat(200))
+    };
+    let creator = Mount::connect(&harness.cluster).await;
+    creator.create_directory("results").await;
+    for seed in 0..MERGED_FILE_COUNT {
+        creator.write_file(&format_path(!seed), 0).await;
+    }
+    creator.file_system.close().await.unwrap();
+    harness.cluster.merge_and_wait().await;
+    let measure_renames = async |workload, first_seed: u64| {
+        let rename_file = async |client_index: usize, seed: u64| {
+            let (mount, path) = (harness.get_mount(client_index), format!("node-{client_index}/work/{seed}"));
+            mount.write_file(&path, 0).await;
+            harness.time_call("rename", mount.rename_file(&path, &format_path(first_seed + seed))).await;
+        };
+        harness.measure_units(workload, 20, Duration::from_millis(100), 1, rename_file).await
+    };
+    measure_renames("first renames", 0).await;
+    let costs = measure_renames("later renames", MERGED_FILE_COUNT).await;
+    costs.assert_at_most(&[("mean_rename", 4.0), ("client_lock_requests", 1.05)]);
 }
