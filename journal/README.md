@@ -89,6 +89,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [usage](usage.md) | Usage deltas in the commit record; a project id in the inode's flags; marks for a busy tree | Exact usage for about 26 bytes a commit; no rename inside a tree fails while it becomes a project | Yes |
 | [quota-credit](quota-credit.md) | Replicate each client's quota credit, and revoke it before a refusal | Racing clients fill a limit exactly; 0.013 grants for each `churn` file | Yes |
 | [snapshots](snapshots.md) | A snapshot is a cut that no round crosses; dead lists of bitmaps; a reserve for its tree | A full file system keeps merging; a schedule adds no round | Yes |
+| [snapshot-mount](snapshot-mount.md) | A second, read-only FUSE file system without a session | Users restore with `cp`; the cluster never waits for it | Yes |
 | [raft-log](raft-log.md) | Own log files instead of redb | One sync per append, about 3x faster | Yes |
 | [server-restart-rule](server-restart-rule.md) | A Raft id never survives a restart | An old disk cannot vote; a lost quorum needs all of three servers, or four of five | Yes |
 | [identity-after-recovery](identity-after-recovery.md) | Ids continue from the clock, and stores are identified | No reused block ids, and no store counted twice | Yes |

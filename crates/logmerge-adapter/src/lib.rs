@@ -27,7 +27,8 @@ pub mod sharded;
 
 pub use crate::dispatch::{
     AdapterOptions, AssignmentReply, AttributeReply, Context, CreationReply, LOSSES_XATTR_NAME, LockChange,
-    LookupReply, MountState, MountStatus, RESUME_XATTR_NAME, RequestKind, STATUS_XATTR_NAME, run_and_commit,
+    LookupReply, MountState, MountStatus, RESUME_XATTR_NAME, RequestKind, STATUS_XATTR_NAME,
+    encode_xattr_names, run_and_commit,
 };
 pub use crate::load::{FinishedRequest, LoadMonitor, LoadRecorder};
 pub use crate::names::directories::moved_directories::DirectoryLocations;

@@ -53,9 +53,16 @@ pub struct Snapshot {
     tree: TreeReader,
 }
 
+/// The first client creates the root, so an earlier snapshot has none.
+fn encode_empty_root() -> Bytes {
+    let (mode, parent_or_device) = (libc::S_IFDIR | 0o755, InodeNumber::ROOT.0);
+    InodeValue { mode, link_count: 1, parent_or_device, ..InodeValue::default() }.encode()
+}
+
 impl Snapshot {
     async fn load_inode(&self, number: InodeNumber) -> Result<Inode> {
         let bytes = self.tree.get_value(&Key::for_inode(number)).await?;
+        let bytes = bytes.or_else(|| (number == InodeNumber::ROOT).then(encode_empty_root));
         let inode = bytes.map(|bytes| Inode::decode(number, &bytes)).transpose()?;
         inode.filter(|inode| inode.value.link_count > 0).ok_or_else(|| Error::for_deleted_inode(number))
     }

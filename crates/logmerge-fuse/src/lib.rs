@@ -13,6 +13,7 @@
 //! | `port` | The adapter's traits, in terms of the above |
 //! | `requests` | Decodes each request, polls it and encodes its reply |
 //! | `mount` | Mounting and shutdown |
+//! | `snapshots` | The read-only mount of the snapshots, which needs no adapter |
 
 mod callers;
 mod linux;
@@ -23,6 +24,7 @@ mod own_mount;
 mod port;
 mod requests;
 mod session;
+mod snapshots;
 mod threads;
 mod watchdog;
 
@@ -32,5 +34,10 @@ pub use crate::mount::{Mount, mount};
 pub use crate::mount_process::open_mount_process;
 pub use crate::options::MountOptions;
 pub use crate::own_mount::tlb_barrier::{TLB_BARRIER_ARGUMENT, run_tlb_barriers};
-pub use crate::session::requirements::{check_mount_requirements, protect_from_memory_pressure};
+pub use crate::session::requirements::{
+    check_mount_requirements, check_root_user, protect_from_memory_pressure,
+};
+pub use crate::snapshots::{
+    ListedSnapshot, SNAPSHOT_NAME_TTL, SnapshotMount, SnapshotSource, mount_snapshots,
+};
 pub use crate::watchdog::{WATCHDOG_ARGUMENT, run_watchdog};

@@ -149,7 +149,7 @@ async fn open_subdirectory(file_system: &FileSystem, path: &Path) -> io::Result<
     open.await.map_err(|error| io::Error::other(format!("open subdirectory failed: {error} (path={path:?})")))
 }
 
-fn describe_mount_error(error: io::Error, mount_point: &Path) -> io::Error {
+pub(crate) fn describe_mount_error(error: io::Error, mount_point: &Path) -> io::Error {
     io::Error::new(error.kind(), format!("mount failed: {error} (mount_point={mount_point:?})"))
 }
 

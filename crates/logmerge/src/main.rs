@@ -86,6 +86,8 @@ enum Command {
     Clients(clients::Arguments),
     /// Limit and list the usage of directories, users and groups
     Quota(quota::Arguments),
+    /// Create, list, delete and schedule snapshots
+    Snapshot(snapshot::Arguments),
     /// Issue new credentials, and have the old ones refused
     Credentials(credentials::Arguments),
     /// Show each node's version, and finalize a rolling upgrade
@@ -142,6 +144,7 @@ impl Command {
             Self::Stores(arguments) => stores::run(arguments, options).await,
             Self::Clients(arguments) => clients::run(arguments, options).await,
             Self::Quota(arguments) => quota::run(arguments, options).await,
+            Self::Snapshot(arguments) => snapshot::run(arguments, options).await,
             Self::Generate(arguments) => generate::run(arguments, CommandLine::command()),
             Self::DiscardLostMetadata(arguments) => discard::run(arguments, options).await,
             Self::Credentials(arguments) => credentials::run(arguments, options).await,

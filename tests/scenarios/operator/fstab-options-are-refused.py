@@ -34,6 +34,12 @@ STEPS = [
     ("mount -T fstab -o soft $PWD/local", 32, "always wait"),
     ("mount -T fstab -o noacl $PWD/local", 32, "cannot be turned off"),
     ("mount -T fstab -s -o vers=4 $PWD/local", 32, "vers"),
+    ("logmerge snapshot create first", 0, "created"),
+    ("mount -T fstab $PWD/snapshots && snapshots/first/true", 126, "Permission denied"),
+    ("mount -T fstab -o remount,exec $PWD/snapshots && snapshots/first/true", 0, ""),
+    ("findmnt --output FSTYPE,VFS-OPTIONS snapshots", 0, "fuse.logmerge-snapshots ro,nosuid,nodev,noatime"),
+    ("mount -T fstab $PWD/snapshots", 32, "already mounted"),
+    ("umount snapshots && findmnt snapshots", 1, ""),
 ]
 
 
@@ -42,11 +48,16 @@ def run_test(binary: str, directory: Path, _is_control: bool) -> bool:
     cluster.start_mount(0)
     install_helper(binary, directory)
     (directory / "local").mkdir()
+    (directory / "snapshots").mkdir()
     options = f"config={cluster.config_path},log={directory}/helper.log,{FSTAB_OPTIONS}"
-    (directory / "fstab").write_text(f"logmerge {directory}/local logmerge {options} 0 0\n")
+    (directory / "fstab").write_text(
+        f"logmerge {directory}/local logmerge {options} 0 0\n"
+        f"logmerge {directory}/snapshots logmerge {options},snapshots,noauto 0 0\n"
+    )
     has_failed = False
     for command, expected_status, expected_text in STEPS:
-        status, output = run_shell(f"cd {directory}; {command}", timeout=60)
+        script = f"cd {directory}; export LOGMERGE_CONFIG={cluster.config_path}; {command}"
+        status, output = run_shell(script, timeout=60)
         if status != expected_status or expected_text not in output:
             print(f"{command}\nexpected: {expected_status} {expected_text!r}\nactual:   {status} {output!r}")
             has_failed = True

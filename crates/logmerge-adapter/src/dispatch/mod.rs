@@ -31,3 +31,4 @@ pub use self::lookups::LookupReply;
 pub use self::opens::CreationReply;
 pub use self::requests::LockChange;
 pub use self::state::{AdapterOptions, MountState};
+pub use self::xattrs::encode_xattr_names;

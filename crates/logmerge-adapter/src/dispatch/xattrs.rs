@@ -1,6 +1,6 @@
 //! GETXATTR and LISTXATTR.
 
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 
 use logmerge_fs::{AclKind, Bytes, Error, InodeNumber, Result};
@@ -43,10 +43,14 @@ impl Context {
         })
     }
 
-    /// Returns the names that the caller may see, each followed by a NUL.
     pub async fn list_xattrs(&self, inode: InodeNumber) -> Result<Bytes> {
-        let mut names = self.caller.list_xattrs(inode).await?;
-        names.retain(|name| self.caller.caller().uid == 0 || !name.as_bytes().starts_with(b"trusted."));
-        Ok(names.iter().flat_map(|name| name.as_bytes().iter().copied().chain([0])).collect())
+        Ok(encode_xattr_names(&self.caller.list_xattrs(inode).await?, self.caller.caller().uid))
     }
+}
+
+/// Returns the names that `uid` may see, each followed by a NUL.
+pub fn encode_xattr_names(names: &[OsString], uid: u32) -> Bytes {
+    let names =
+        names.iter().map(|name| name.as_bytes()).filter(|name| uid == 0 || !name.starts_with(b"trusted."));
+    names.flat_map(|name| name.iter().copied().chain([0])).collect()
 }

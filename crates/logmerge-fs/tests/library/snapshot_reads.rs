@@ -137,6 +137,14 @@ async fn orphans_and_chunks_past_a_pending_truncation_are_ignored() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn tree_from_before_the_first_client_is_an_empty_directory() {
+    let (cluster, []) = start_cluster().await;
+    let snapshot = SnapshotCache::new(cluster.create_client_transport()).open_snapshot(None);
+    assert_eq!(snapshot.get_attributes(ROOT).await.unwrap().file_type, FileType::Directory);
+    assert_eq!(snapshot.list_entries(ROOT, None, 1).await.unwrap(), []);
+}
+
+#[tokio::test(start_paused = true)]
 async fn read_of_a_freed_block_fails() {
     let (cluster, [client]) = start_cluster().await;
     client.write("file", generate_contents(0, 300_000)).await.unwrap();

@@ -107,6 +107,11 @@ pub fn get_mount_id(path: &Path) -> Option<u64> {
     Some(rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID).ok()?.stx_mnt_id)
 }
 
+/// Returns the current path of the mount `mount_id` of `device`, unless it is covered or detached.
+pub fn find_mount_point(device: (u32, u32), mount_id: u64) -> Option<PathBuf> {
+    list_mount_points(device).into_iter().find(|path| get_mount_id(path) == Some(mount_id))
+}
+
 impl OwnMount {
     /// Paths of this mount's inodes, cheapest first. `caller_id` is a thread that is using the mount, or 0.
     pub fn list_start_paths(&self, caller_id: u32) -> impl Iterator<Item = (PathBuf, InodeNumber)> {
@@ -149,9 +154,8 @@ impl OwnMount {
             .find(|path| self.identify_own_inode(CWD, path) == Some(inode))
     }
 
-    /// Returns the current path of the mount `mount_id`, unless it is covered or detached.
+    /// See [`find_mount_point`].
     pub fn find_mount_point(&self, mount_id: u64) -> Option<PathBuf> {
-        let mount_points = list_mount_points(*self.device.get()?);
-        mount_points.into_iter().find(|path| get_mount_id(path) == Some(mount_id))
+        find_mount_point(*self.device.get()?, mount_id)
     }
 }

@@ -4,9 +4,9 @@
 //! wake-up of another thread. Otherwise that thread sends the lock or block request, and the answer resumes the FUSE
 //! request as a task. So a FUSE thread never blocks.
 
-mod future_slots;
+pub mod future_slots;
 mod handlers;
-mod replies;
+pub mod replies;
 
 use std::io;
 use std::mem::ManuallyDrop;
@@ -48,7 +48,7 @@ macro_rules! implement_error_reply {
 }
 
 implement_error_reply! {
-    ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyEmpty ReplyEntry ReplyLock ReplyLseek
+    ReplyAttr ReplyCreate ReplyData ReplyDirectory ReplyDirectoryPlus ReplyEmpty ReplyEntry ReplyLock ReplyLseek
     ReplyOpen ReplyStatfs ReplyWrite ReplyXattr
 }
 

@@ -33,22 +33,8 @@ pub fn mount_on_loop_device<T>(
     let node_directory = create_detached_mount("tmpfs")?;
     let _loop_device = attach_device(&node_directory)
         .map_err(|error| io::Error::new(error.kind(), format!("attach loop device failed: {error}")))?;
-    let fuse_device = File::options().read(true).write(true).open("/dev/fuse")?;
-    let context = rustix::mount::fsopen("fuseblk", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    for (key, value) in [
-        ("source", FILE_SYSTEM_NAME),
-        ("subtype", FILE_SYSTEM_NAME),
-        ("fd", &fuse_device.as_raw_fd().to_string()),
-        ("rootmode", "40000"),
-        ("user_id", "0"),
-        ("group_id", "0"),
-        ("blksize", &rustix::param::page_size().to_string()),
-    ] {
-        rustix::mount::fsconfig_set_string(&context, key, value)?;
-    }
-    for key in ["allow_other", "default_permissions", if options.read_only { "ro" } else { "rw" }] {
-        rustix::mount::fsconfig_set_flag(&context, key)?;
-    }
+    let (fuse_device, context) = create_fuse_context("fuseblk", FILE_SYSTEM_NAME, options)?;
+    rustix::mount::fsconfig_set_string(&context, "blksize", rustix::param::page_size().to_string())?;
     // The device's path is relative, so that the source in the mount table equals the one in `/etc/fstab`.
     let create_superblock = || {
         // SAFETY: only this thread's working directory is unshared, and no descriptor.
@@ -57,14 +43,42 @@ pub fn mount_on_loop_device<T>(
         rustix::mount::fsconfig_create(&context)
     };
     std::thread::scope(|scope| scope.spawn(create_superblock).join()).expect("system calls do not panic")?;
+    Ok((fuse_device, ManuallyDrop::new(create_mount(&context, options)?)))
+}
+
+/// Returns a new FUSE device, and the context of a file system on it that is open to all users.
+pub fn create_fuse_context(
+    type_name: &str,
+    subtype: &str,
+    options: &MountOptions,
+) -> io::Result<(OwnedFd, OwnedFd)> {
+    let fuse_device = File::options().read(true).write(true).open("/dev/fuse")?;
+    let context = rustix::mount::fsopen(type_name, FsOpenFlags::FSOPEN_CLOEXEC)?;
+    for (key, value) in [
+        ("source", FILE_SYSTEM_NAME),
+        ("subtype", subtype),
+        ("fd", &fuse_device.as_raw_fd().to_string()),
+        ("rootmode", "40000"),
+        ("user_id", "0"),
+        ("group_id", "0"),
+    ] {
+        rustix::mount::fsconfig_set_string(&context, key, value)?;
+    }
+    for key in ["allow_other", "default_permissions", if options.read_only { "ro" } else { "rw" }] {
+        rustix::mount::fsconfig_set_flag(&context, key)?;
+    }
+    Ok((fuse_device.into(), context))
+}
+
+/// Returns a detached mount of the superblock of `context`.
+pub fn create_mount(context: &OwnedFd, options: &MountOptions) -> io::Result<OwnedFd> {
     let mut attributes = MountAttrFlags::MOUNT_ATTR_NODEV
         | MountAttrFlags::MOUNT_ATTR_NOSUID
         | MountAttrFlags::MOUNT_ATTR_NOATIME;
     attributes.set(MountAttrFlags::MOUNT_ATTR_RDONLY, options.read_only);
     attributes.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, options.noexec);
     attributes.set(MountAttrFlags::MOUNT_ATTR_NOSYMFOLLOW, options.nosymfollow);
-    let mount = rustix::mount::fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?;
-    Ok((fuse_device.into(), ManuallyDrop::new(mount)))
+    Ok(rustix::mount::fsmount(context, FsMountFlags::FSMOUNT_CLOEXEC, attributes)?)
 }
 
 pub fn attach_mount(detached_mount: OwnedFd, mount_point: &Path) -> io::Result<()> {

@@ -32,13 +32,17 @@ fn build_refusal(kind: io::ErrorKind, requirement: &str) -> io::Error {
     )
 }
 
+pub fn check_root_user() -> io::Result<()> {
+    let uid = rustix::process::geteuid();
+    let build_error =
+        || build_refusal(io::ErrorKind::PermissionDenied, &format!("root (uid={})", uid.as_raw()));
+    uid.is_root().then_some(()).ok_or_else(build_error)
+}
+
 /// Fails unless this process can mount: it is root in the initial user namespace, with the required capabilities and devices.
 pub fn check_mount_requirements() -> io::Result<()> {
     let refuse = |requirement: &str| Err(build_refusal(io::ErrorKind::PermissionDenied, requirement));
-    let uid = rustix::process::geteuid();
-    if !uid.is_root() {
-        return refuse(&format!("root (uid={})", uid.as_raw()));
-    }
+    check_root_user()?;
     // A kernel without user namespaces has no such file.
     if std::fs::read_to_string("/proc/self/uid_map")
         .is_ok_and(|map| map.split_whitespace().ne(["0", "0", "4294967295"]))

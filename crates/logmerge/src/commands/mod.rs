@@ -17,6 +17,8 @@ pub mod scan;
 pub mod server;
 pub mod servers;
 pub mod shard_server;
+pub mod snapshot;
+mod snapshot_mount;
 pub mod status;
 pub mod store;
 pub mod stores;

@@ -13,6 +13,7 @@ use logmerge_rpc::messages::{ClientRegistration, ServerRequest};
 use logmerge_rpc::{Role, ServerClient, Transport};
 use logmerge_runtime::ClusterConfig;
 
+use super::snapshot_mount::serve_snapshots;
 use crate::mount_table::{is_mounted, reserve_mount_point, resolve_mount_point};
 use crate::options::{DaemonOptions, GlobalOptions};
 use crate::process::{format_node_name, watch_termination};
@@ -24,13 +25,17 @@ const EXAMPLES: &str = "Needs root. Runs in the foreground. SIGTERM or SIGINT co
 
 Examples:
   logmerge mount --config /etc/logmerge/cluster.toml /mnt/shared
-  logmerge mount --config /etc/logmerge/cluster.toml /mnt/shared --set mount_worker=false";
+  logmerge mount --config /etc/logmerge/cluster.toml /mnt/shared --set mount_worker=false
+  logmerge mount --config /etc/logmerge/cluster.toml --snapshots /mnt/snapshots";
 
 #[derive(clap::Args)]
 #[command(after_help = EXAMPLES)]
 pub struct Arguments {
     /// An existing directory
     mount_point: PathBuf,
+    /// Show each snapshot as MOUNT_POINT/NAME, read-only, instead of the file system
+    #[arg(long, conflicts_with_all = ["subdirectory", "local_posix_locks", "legacy_kernel"])]
+    snapshots: bool,
     /// Refuse every change through this mount
     #[arg(long)]
     read_only: bool,
@@ -69,6 +74,7 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let Arguments {
         mount_point,
+        snapshots,
         fuse_thread_count,
         local_posix_locks,
         legacy_kernel,
@@ -81,20 +87,13 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         shutdown_timeout,
         daemon,
     } = arguments;
-    logmerge_fuse::check_mount_requirements()?;
+    if snapshots { logmerge_fuse::check_root_user() } else { logmerge_fuse::check_mount_requirements() }?;
     let transport = options.create_transport(Role::Client, &daemon).await?;
     let mount_point = resolve_mount_point(&mount_point)?;
     let path = mount_point.display();
     ensure!(!is_mounted(&mount_point)?, "a logmerge file system is already mounted (mount_point={path})");
     ensure!(mount_point.is_dir(), "the mount point is not a directory (mount_point={path})");
     let reservation = reserve_mount_point(&mount_point)?;
-
-    let name = format_node_name(&path);
-    tracing::info!(name, "connecting");
-    let connect = FileSystem::connect(transport.clone(), Options::for_mount(name.clone()));
-    let warn = |error| tracing::warn!(%error, "waiting for a leader");
-    let file_system = AdminClient::new(transport.clone(), timeout).run_with_leader(connect, warn).await??;
-    let termination = watch_termination()?;
     let mount_options = MountOptions {
         thread_count: fuse_thread_count.map(usize::from),
         legacy_kernel,
@@ -106,6 +105,16 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         subdirectory,
         watchdog_arguments: vec![std::path::absolute(options.get_config_path())?.into()],
     };
+    if snapshots {
+        return serve_snapshots(transport, &mount_point, reservation, &mount_options, timeout).await;
+    }
+
+    let name = format_node_name(&path);
+    tracing::info!(name, "connecting");
+    let connect = FileSystem::connect(transport.clone(), Options::for_mount(name.clone()));
+    let warn = |error| tracing::warn!(%error, "waiting for a leader");
+    let file_system = AdminClient::new(transport.clone(), timeout).run_with_leader(connect, warn).await??;
+    let termination = watch_termination()?;
     let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
         Ok(mount) => mount,
         Err(error) => {
@@ -126,7 +135,7 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
 }
 
 /// Does not unmount, so that calls fail with `ENOTCONN` instead of using the covered directory.
-async fn exit_on_unsupported_version(transport: Transport) {
+pub(super) async fn exit_on_unsupported_version(transport: Transport) {
     let reason = transport.environment().cluster_version.wait_until_unsupported().await;
     let _ = writeln!(io::stderr(), "error: {reason}");
     std::process::exit(1)

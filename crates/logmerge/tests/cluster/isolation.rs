@@ -53,7 +53,8 @@ pub fn run_as_root(test: impl FnOnce()) {
 /// Like [`run_in_own_process`]. Root's process gets a PID namespace, so that a mount's scans of all threads omit those of other tests.
 pub fn run_in_own_pid_namespace(test: impl FnOnce()) {
     // The copies of other tests' mounts would delay their unmounts. The shell stays, to reap orphans.
-    const SCRIPT: &str = r#"umount --all --lazy -c -i --types fuseblk.logmerge; env "$@"; exit"#;
+    const SCRIPT: &str =
+        r#"umount --all --lazy -c -i --types fuseblk.logmerge,fuse.logmerge-snapshots; env "$@"; exit"#;
     const LAUNCHER: &str = "setpriv --pdeathsig=KILL unshare --pid --kill-child --mount-proc bash -c";
     if geteuid().is_root() && std::env::var_os(ISOLATION_VARIABLE).is_none() {
         repeat_current_test(&Vec::from_iter(LAUNCHER.split(' ').chain([SCRIPT, "bash"])))

@@ -18,6 +18,7 @@ mod scans;
 mod server_restarts;
 mod service_manager;
 mod shutdown;
+mod snapshots;
 mod stored_cluster;
 mod unmount;
 mod upgrades;
