@@ -1,6 +1,6 @@
 //! Suspends a change of many inodes while a client may have to replay its uncommitted operations.
 //!
-//! A replay drops every operation whose inodes have changed since the fence. The change can take a silent client's locks only
+//! A replay cannot repeat the move of a directory across the boundary of a new project. The change can take a silent client's locks only
 //! after that fence, over a lease after its last renewal, so it is suspended at half a lease.
 
 use std::collections::BTreeMap;

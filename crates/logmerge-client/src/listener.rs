@@ -1,7 +1,7 @@
 //! Callbacks from the client to the file system layer.
 
 use async_trait::async_trait;
-use logmerge_format::InodeNumber;
+use logmerge_format::{InodeNumber, InodeValue};
 use logmerge_rpc::messages::SweepPermit;
 
 /// The client holds none of its mutexes during a call.
@@ -27,6 +27,18 @@ pub trait ClientListener: Send + Sync {
         _data: bytes::Bytes,
     ) -> Option<()> {
         None
+    }
+
+    /// Called in a replay, after an operation has given the existing `inode` a name in `directory`. The projects of both can have
+    /// changed since the fence. `old_value` is the inode before that operation. Returns `None` if it fails or is blocked.
+    fn repeat_project_update(
+        &self,
+        _operation: &mut crate::Operation<'_>,
+        _inode: InodeNumber,
+        _old_value: &InodeValue,
+        _directory: InodeNumber,
+    ) -> Option<()> {
+        Some(())
     }
 
     /// Called after a fence, before any operation runs, with the advisory locks that this client could not reclaim.

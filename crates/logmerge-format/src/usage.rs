@@ -126,9 +126,34 @@ impl UsageDeltas {
     }
 }
 
+/// The fields of an inode that the creation or removal of a project changes, none of which `stat` shows. The default is that of an
+/// inode outside all projects.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ProjectState {
+    flags: u32,
+    /// A directory's `size_bytes`.
+    mark: u64,
+}
+
 impl InodeValue {
     /// The flags from this bit on are the project id.
     const PROJECT_ID_SHIFT: u32 = 13;
+    const PROJECT_FLAGS: u32 = u32::MAX << Self::PROJECT_ID_SHIFT | Self::PROJECT_TOP | Self::PROJECT_REMOVAL;
+
+    pub fn get_project_state(&self) -> ProjectState {
+        let mark = if self.is_directory() { self.size_bytes } else { 0 };
+        ProjectState { flags: self.flags & Self::PROJECT_FLAGS, mark }
+    }
+
+    pub fn with_project_state(self, state: ProjectState) -> Self {
+        let size_bytes = if self.is_directory() { state.mark } else { self.size_bytes };
+        Self { flags: self.flags & !Self::PROJECT_FLAGS | state.flags, size_bytes, ..self }
+    }
+
+    /// The project id of this directory's new inodes.
+    pub fn get_child_project_id(&self) -> ProjectId {
+        if self.flags & Self::PROJECT_REMOVAL != 0 { ProjectId::NONE } else { self.get_project_id() }
+    }
 
     pub fn get_project_id(&self) -> ProjectId {
         ProjectId(self.flags >> Self::PROJECT_ID_SHIFT)

@@ -108,6 +108,10 @@ impl InodeValue {
     pub const PROJECT_TOP: u32 = 1 << 9;
     /// With `PROJECT_TOP`: the project is being removed, so new inodes get no project id.
     pub const PROJECT_REMOVAL: u32 = 1 << 10;
+
+    pub fn is_directory(&self) -> bool {
+        self.mode >> 12 == u32::from(EntryValue::DIRECTORY_FILE_TYPE)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]

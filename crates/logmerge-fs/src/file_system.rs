@@ -439,6 +439,16 @@ impl ClientListener for Shared {
         crate::replays::repeat_append(operation, inode, data).ok()
     }
 
+    fn repeat_project_update(
+        &self,
+        operation: &mut Operation<'_>,
+        inode: InodeNumber,
+        old_value: &logmerge_format::InodeValue,
+        directory: InodeNumber,
+    ) -> Option<()> {
+        crate::project_rules::repeat_project_update(operation, inode, old_value, directory).ok()
+    }
+
     fn handle_lost_locks(&self, locks: &[AdvisoryLock]) {
         self.log_lost_locks(locks);
         self.lock_holders.record_lost_locks(locks, &self.refusals);

@@ -82,12 +82,11 @@ impl Inode {
         self.has_flag(InodeValue::PROJECT_TOP)
     }
 
-    /// The project id of this directory's new inodes.
     pub fn get_child_project_id(&self) -> ProjectId {
-        if self.has_flag(InodeValue::PROJECT_REMOVAL) { ProjectId::NONE } else { self.value.get_project_id() }
+        self.value.get_child_project_id()
     }
 
-    /// When this directory was last marked, or 0. A directory has no other use for its size. A replay treats a smaller
+    /// When this directory was last marked, or 0. A directory has no other use for its size. The replay of a walk treats a smaller
     /// size as a removal of data, and so clears no mark after a listing that differs.
     pub fn get_mark(&self) -> u64 {
         self.value.size_bytes
@@ -154,4 +153,30 @@ impl Inode {
             _ => Err(Error::from_errno(libc::EXDEV)),
         }
     }
+}
+
+/// Applies the rules above in a replay, to an inode that a rename or a link has given a name in `target`. `old_value` is the
+/// inode before that. Fails with `EXDEV` if a directory now crosses the boundary of a project.
+pub(crate) fn repeat_project_update(
+    operation: &mut Operation<'_>,
+    number: InodeNumber,
+    old_value: &InodeValue,
+    target: InodeNumber,
+) -> Result<()> {
+    let mut inode = Inode::load(operation, number, LockMode::Exclusive)?;
+    let (old_id, target) = (inode.value.get_project_id(), Inode::load_directory(operation, target)?);
+    if inode.is_directory() {
+        let source = Inode::load_directory(operation, InodeNumber(old_value.parent_or_device))?;
+        return inode.update_project_for_move(operation, &source, &target);
+    }
+    let takes_target_id = inode.value.link_count == 1
+        || match inode.update_project_for_link(operation, &target) {
+            // As if the link had preceded the project, which then adopts the file.
+            Err(error) if error.errno() == libc::EXDEV => old_id == ProjectId::NONE,
+            result => result.map(|()| false)?,
+        };
+    if takes_target_id {
+        inode.value.set_project_id(target.get_child_project_id());
+    }
+    if inode.value.get_project_id() == old_id { Ok(()) } else { inode.store(operation) }
 }

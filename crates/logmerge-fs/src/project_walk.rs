@@ -95,6 +95,7 @@ impl ProjectWalk {
     }
 
     fn run_step(self, operation: &mut Operation<'_>, listing: &Listing) -> Result<Step> {
+        operation.declare_project_change();
         let Some(top) = Inode::find(operation, self.top, LockMode::Shared)? else {
             return Ok(Step::Finished);
         };

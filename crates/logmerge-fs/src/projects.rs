@@ -49,6 +49,7 @@ impl FileSystem {
         let projects = Self::send_project_request(admin, ProjectRequest::Add(directory)).await?;
         let (project_id, _) = *projects.first().ok_or_else(|| build_busy_error(directory))?;
         let mark_top = |operation: &mut Operation<'_>| {
+            operation.declare_project_change();
             check_no_outer_project(operation, directory)?;
             let mut top = Inode::load_directory(operation, directory)?;
             if !top.is_project_top() || top.get_child_project_id() != project_id {
@@ -84,6 +85,7 @@ impl FileSystem {
             Self::send_project_request(admin, ProjectRequest::SetAssigned(*project_id, false)).await?;
         }
         let mark_top = |operation: &mut Operation<'_>| {
+            operation.declare_project_change();
             let top = Inode::find(operation, directory, LockMode::Exclusive)?;
             let Some(mut top) = top.filter(Inode::is_project_top) else { return Ok(None) };
             top.value.flags |= InodeValue::PROJECT_REMOVAL;

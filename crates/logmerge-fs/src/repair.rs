@@ -30,6 +30,7 @@ impl FileSystem {
     ) -> Result<()> {
         let key = Entry::build_key(parent, inode.0.to_string().as_ref())?;
         let link = |operation: &mut Operation<'_>| {
+            operation.declare_project_change();
             operation.declare_read(&Key::for_inode(inode), LockMode::Exclusive);
             let directory = self.prepare_new_entry(operation, parent, &key)?;
             let mut inode = Inode::load(operation, inode, LockMode::Exclusive)?;

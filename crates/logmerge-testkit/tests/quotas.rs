@@ -278,8 +278,8 @@ async fn exit_or_eviction_of_a_fenced_client_frees_its_credit_at_once() {
     }
 }
 
-/// The writer is cut off with an uncommitted file for `outage`. Its directory becomes a project after `delay`.
-/// Returns whether the file is committed, and the duration of the project's creation.
+/// The writer is cut off for `outage`, with an uncommitted move of a directory into its own. That becomes a project after `delay`.
+/// Returns whether the move is committed, and the duration of the project's creation.
 async fn create_project_during_outage(
     delay: Duration,
     outage: Duration,
@@ -288,7 +288,9 @@ async fn create_project_during_outage(
     let fixture @ Fixture { cluster, admin, root_client } = &Fixture::start().await;
     let servers = ServerClient::new(cluster.create_transport("quota", Role::Admin));
     let writer = fixture.connect_writer("writer").await;
-    writer.write_file().await.unwrap();
+    writer.file_system.create_dir("moved").await.unwrap();
+    writer.file_system.commit().await.unwrap();
+    writer.file_system.rename_path("moved", "writer/0").await.unwrap();
     cluster.network().isolate_host("writer");
     let create_project = async || root_client.create_project(&servers, writer.directory).await.unwrap();
     let run_command = async {

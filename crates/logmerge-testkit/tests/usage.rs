@@ -344,6 +344,153 @@ async fn replay_of_a_fenced_walk_keeps_the_marks_above_a_file_that_it_has_missed
     fixture.assert_usage(QuotaId::Project(project_id), 0, 3).await;
 }
 
+/// Changes files and directories in `tree` and moves files across its boundary, without a commit.
+async fn change_tree(client: &FileSystem) {
+    client.create_dir_all("tree/new/inner").await.unwrap();
+    client.write("tree/new/inner/file", [1; 1]).await.unwrap();
+    client.write("tree/old/overwritten", [1; 10]).await.unwrap();
+    client.write("outside/arriving", [1; 100]).await.unwrap();
+    client.write("outside/linked", [1; 1000]).await.unwrap();
+    client.remove_file("tree/old/removed").await.unwrap();
+    client.rename_path("outside/arriving", "tree/arrived").await.unwrap();
+    client.rename_path("tree/old/leaving", "outside/left").await.unwrap();
+    client.rename_path("tree/old", "tree/new/old").await.unwrap();
+    let tree = client.resolve_path("tree").await.unwrap();
+    let (unnamed, _) = client.create_unnamed(tree, 0o644).await.unwrap();
+    client.link(unnamed.inode(), tree, "named").await.unwrap();
+    client.link(unnamed.inode(), tree, "second-link").await.unwrap();
+    client.rename_path("tree/second-link", "tree/new/second-link").await.unwrap();
+    client
+        .set_attributes(tree, AttributeChanges { permissions: Some(0o700), ..Default::default() })
+        .await
+        .unwrap();
+}
+
+async fn start_fixture_with_tree() -> (Fixture, InodeNumber) {
+    let fixture = Fixture::start(Settings { commit_interval: LEASE * 600, ..Settings::default() }).await;
+    let client = &fixture.client;
+    client.create_dir("outside").await.unwrap();
+    client.create_dir_all("tree/old").await.unwrap();
+    for name in ["overwritten", "removed", "leaving"] {
+        client.write(format!("tree/old/{name}"), [2; 5]).await.unwrap();
+    }
+    client.commit().await.unwrap();
+    let tree = client.resolve_path("tree").await.unwrap();
+    (fixture, tree)
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_is_clean_and_assigns_current_ids_after_a_project_was_created_or_removed() {
+    for (was_project, is_project) in [(false, true), (true, false), (true, true)] {
+        let (fixture, tree) = start_fixture_with_tree().await;
+        let Fixture { cluster, admin, client } = &fixture;
+        let walker = connect_client(cluster).await;
+        if was_project {
+            walker.create_project(admin, tree).await.unwrap();
+        }
+        change_tree(client).await;
+        if !was_project {
+            client.link(client.resolve_path("outside/linked").await.unwrap(), tree, "link").await.unwrap();
+        }
+        cluster.network().isolate_host("client-0");
+        walker.remove_project(admin, tree).await.unwrap();
+        if was_project && is_project {
+            // It takes the id of the removed project.
+            walker.create_project(admin, walker.create_dir("other").await.unwrap()).await.unwrap();
+        }
+        let expected_id = match is_project {
+            true => Some(walker.create_project(admin, tree).await.unwrap()),
+            false => None,
+        };
+        cluster.network().heal_partitions();
+
+        client.commit().await.unwrap();
+        assert_eq!(client.fence_count(), 1);
+        client.write("outside/not-refused", "").await.unwrap();
+        assert_eq!(walker.read("tree/new/old/overwritten").await.unwrap(), [1; 10][..]);
+        assert_eq!(walker.get_attributes(tree).await.unwrap().permissions, 0o700);
+        let project_ids = fixture.list_project_ids(ROOT).await;
+        let tree_ids = fixture.list_project_ids(tree).await;
+        assert!(tree_ids.values().all(|id| *id == expected_id), "tree_ids={tree_ids:?}");
+        let left = client.resolve_path("outside/left").await.unwrap();
+        assert_eq!(project_ids[&left], None);
+        if let Some(id) = expected_id {
+            let (bytes, inodes) = if was_project { (111, 8) } else { (1111, 9) };
+            fixture.assert_usage(QuotaId::Project(id), bytes, inodes).await;
+            // The top has kept its flag.
+            walker.remove_project(admin, tree).await.unwrap();
+            assert!(fixture.list_project_ids(tree).await.values().all(Option::is_none));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_at_any_point_of_an_interrupted_walk_leaves_no_stale_id() {
+    for is_removal in [false, true] {
+        let mut interrupted_count = 0;
+        for step_count in 1.. {
+            let (fixture, tree) = start_fixture_with_tree().await;
+            let Fixture { cluster, admin, client } = &fixture;
+            let walker = connect_client(cluster).await;
+            if is_removal {
+                walker.create_project(admin, tree).await.unwrap();
+            }
+            let walk_tree = async || match is_removal {
+                false => Some(walker.create_project(admin, tree).await.unwrap()),
+                true => walker.remove_project(admin, tree).await.map(|()| None).unwrap(),
+            };
+            change_tree(client).await;
+            cluster.network().isolate_host("client-0");
+            walker.resolve_path("tree/new").await.unwrap_err();
+            set_latency(cluster);
+            let is_finished = timeout(Duration::from_millis(14 * step_count), walk_tree()).await.is_ok();
+            cluster.network().heal_partitions();
+            client.commit().await.unwrap();
+
+            let expected_id = walk_tree().await;
+            let tree_ids = fixture.list_project_ids(tree).await;
+            assert_eq!(
+                tree_ids.into_values().collect::<Vec<_>>(),
+                [expected_id; 8],
+                "step_count={step_count}"
+            );
+            let outside = client.resolve_path("outside").await.unwrap();
+            assert!(fixture.list_project_ids(outside).await.values().all(Option::is_none));
+            if is_finished {
+                break;
+            }
+            interrupted_count += 1;
+        }
+        assert!(interrupted_count > 3, "interrupted_count={interrupted_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fenced_walk_is_replayed_unless_another_walk_has_changed_its_inodes() {
+    for has_other_walk in [false, true] {
+        let (fixture, tree) = start_fixture_with_tree().await;
+        let Fixture { cluster, admin, client } = &fixture;
+        let other = connect_client(cluster).await;
+        // The walk needs only cached locks, and waits at its commit.
+        cluster.network().isolate_host("client-0");
+        let (result, other_id) = tokio::join!(client.create_project(admin, tree), async {
+            sleep(LEASE / 10).await;
+            let directory = other.resolve_path("tree/old").await.unwrap();
+            let other_id = match has_other_walk {
+                true => Some(other.create_project(admin, directory).await.unwrap()),
+                false => None,
+            };
+            cluster.network().heal_partitions();
+            other_id
+        });
+        client.resume();
+        assert_eq!((client.fence_count(), result.is_err()), (1, has_other_walk));
+        let expected_id = other_id.or(result.ok());
+        let project_ids = fixture.list_project_ids(client.resolve_path("tree/old").await.unwrap()).await;
+        assert_eq!(project_ids.into_values().collect::<Vec<_>>(), [expected_id; 4]);
+    }
+}
+
 fn set_latency(cluster: &TestCluster) {
     cluster.network().set_latency(Duration::from_millis(1)..=Duration::from_millis(3));
 }

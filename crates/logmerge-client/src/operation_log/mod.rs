@@ -12,6 +12,6 @@ pub(crate) use self::earlier_answers::EarlierAnswers;
 pub(crate) use self::log::{LogGrowth, OperationLog, Record};
 pub(crate) use self::replay_gate::{ReplayGate, WrittenLock};
 pub use self::replay_report::{DroppedOperation, RefusalReason, ReplayReport};
-pub(crate) use self::steps::{Fingerprint, Role, Step};
+pub(crate) use self::steps::{Fingerprint, Role, Step, decode_inode};
 pub(crate) use self::tentative_answers::TentativeAnswer;
 pub(crate) use self::trace::{ReadScope, Trace};

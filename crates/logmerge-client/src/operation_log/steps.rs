@@ -1,14 +1,22 @@
 //! The logged form of an operation's reads and writes.
 
 use bytes::Bytes;
-use logmerge_format::{DirectoryTimeValue, FixedValue, InodeNumber, InodeValue, Key, KeyKind, KeyRange};
+use logmerge_format::{
+    DirectoryTimeValue, FixedValue, InodeNumber, InodeValue, Key, KeyKind, KeyRange, ProjectState,
+};
 use logmerge_rpc::messages::LockMode;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use zerocopy::IntoBytes;
 
 /// `st_mode >> 12`.
 const REGULAR_FILE_TYPE: u32 = 8;
 
-/// A 63-bit hash of what a read returned. The remaining bit marks an inode without links.
+/// Returns `None` unless the item is an inode.
+pub(crate) fn decode_inode(key: &Key, value: &Bytes) -> Option<InodeValue> {
+    (key.kind() == Some(KeyKind::Inode)).then(|| InodeValue::decode(value).ok())?
+}
+
+/// A 63-bit hash of what a read returned, without an inode's [`ProjectState`]. The remaining bit marks an inode without links.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Fingerprint(u64);
 
@@ -17,15 +25,15 @@ impl Fingerprint {
 
     pub fn for_item(key: &Key, value: Option<&Bytes>) -> Self {
         let Some(value) = value else { return Self::ABSENT };
-        let is_orphan = key.kind() == Some(KeyKind::Inode)
-            && InodeValue::decode(value).is_ok_and(|inode| inode.link_count == 0);
-        Self(xxh3_64(value) << 1 | u64::from(is_orphan))
+        let Some(inode) = decode_inode(key, value) else { return Self(xxh3_64(value) << 1) };
+        let hash = xxh3_64(inode.with_project_state(ProjectState::default()).as_bytes());
+        Self(hash << 1 | u64::from(inode.link_count == 0))
     }
 
     /// Omits what a write changes. Returns `None` unless the item is the inode of a regular file.
     pub(crate) fn for_file_permissions(key: &Key, value: Option<&Bytes>) -> Option<Self> {
-        let value = value.filter(|_| key.kind() == Some(KeyKind::Inode))?;
-        let InodeValue { mode, uid, gid, link_count, flags, .. } = InodeValue::decode(value).ok()?;
+        let InodeValue { mode, uid, gid, link_count, flags, .. } =
+            decode_inode(key, value?)?.with_project_state(ProjectState::default());
         let fields =
             [mode, uid, gid, link_count, flags & !InodeValue::HAS_ONLY_INLINE_DATA].map(u32::to_le_bytes);
         (mode >> 12 == REGULAR_FILE_TYPE)
@@ -92,6 +100,8 @@ pub(crate) enum Step {
         inode: InodeNumber,
         fingerprint: Fingerprint,
     },
+    /// Precedes each read of an inode, if the operation has [declared](crate::Operation::declare_project_change) that.
+    ReadProjectState(InodeNumber, ProjectState),
     Scan(Box<Scan>),
     /// No other client had the inode open.
     CheckClosed(InodeNumber),

@@ -5,14 +5,17 @@ use logmerge_format::{DirectoryTimeValue, Extent, FixedValue, InodeNumber, Key, 
 use logmerge_rpc::messages::LockMode;
 use smallvec::SmallVec;
 
-use super::steps::{Fingerprint, Role, Scan, Step};
+use super::steps::{Fingerprint, Role, Scan, Step, decode_inode};
 use crate::keys::parse_item_key;
 
 /// What a program learns of the inodes that an operation reads.
 #[derive(Default)]
 pub(crate) enum ReadScope {
+    /// Everything that `stat` shows.
     #[default]
     Everything,
+    /// Also the project state, on which only the operation's writes depend.
+    WithProjectState,
     /// Neither the size and times of a regular file, nor the time of a directory.
     Permissions,
     /// Like `Permissions`. `step` has the rest, which is a [tentative answer](super::tentative_answers).
@@ -36,7 +39,12 @@ impl Trace {
     pub fn add_read(&mut self, key: &Key, mode: LockMode, value: Option<&Bytes>) {
         let build_step =
             || Step::Read { key: key.clone(), mode, fingerprint: Fingerprint::for_item(key, value) };
-        if matches!(self.scope, ReadScope::Everything) {
+        if matches!(self.scope, ReadScope::WithProjectState)
+            && let Some(inode) = value.and_then(|value| decode_inode(key, value))
+        {
+            self.steps.push(Step::ReadProjectState(parse_item_key(key).inode, inode.get_project_state()));
+        }
+        if matches!(self.scope, ReadScope::Everything | ReadScope::WithProjectState) {
             return self.steps.push(build_step());
         }
         if let Some(fingerprint) = Fingerprint::for_file_permissions(key, value) {

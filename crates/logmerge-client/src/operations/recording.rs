@@ -31,6 +31,12 @@ impl Operation<'_> {
         self.trace.role = Role::Append;
     }
 
+    /// Declares, before any read, that this operation assigns [project states](logmerge_format::ProjectState). A replay compares
+    /// and writes those only for such an operation, and derives them again for any other.
+    pub fn declare_project_change(&mut self) {
+        self.trace.scope = ReadScope::WithProjectState;
+    }
+
     /// Declares that no program learns the size or the times of a regular file, or the time of a directory, from this operation.
     pub fn declare_permission_check(&mut self) {
         self.trace.scope = ReadScope::Permissions;

@@ -1,14 +1,18 @@
 //! Repeats the steps of one record, within one operation.
+//!
+//! A project can have been created or removed since the fence. So unless the record has read project states, it writes no logged one:
+//! an existing inode keeps its own, a new one inherits its directory's, and the listener applies the rules for a new name.
 
 use bytes::Bytes;
 use logmerge_format::{
     CHUNK_BYTES, DirectoryTimeValue, EntryValue, Extent, FixedValue, InodeNumber, InodeValue, Key, KeyKind,
+    ProjectId,
 };
 use logmerge_rpc::messages::LockMode;
 use logmerge_runtime::{HashMap, HashSet};
 
 use crate::keys::parse_item_key;
-use crate::operation_log::{Fingerprint, Step};
+use crate::operation_log::{Fingerprint, Step, decode_inode};
 use crate::{Blocked, Operation};
 
 /// Why a record was not repeated.
@@ -19,6 +23,8 @@ pub(super) enum Conflict {
     ChangedRead(Option<Key>),
     /// This open file without a name has been deleted. That is no change by a program.
     SweptFile(InodeNumber),
+    /// The record moves this directory across the boundary of a new project.
+    ProjectBoundary(InodeNumber),
     /// The record removes or overwrites committed data.
     Destructive,
 }
@@ -71,6 +77,12 @@ pub(super) struct Repetition<'a, 'b> {
     operation: &'a mut Operation<'b>,
     context: &'a ReplayContext,
     effects: Effects,
+    /// Whether the record's project states have been compared, so that the logged ones are written.
+    has_read_project_state: bool,
+    /// Of the directory that was read last, which is the parent if the record creates an inode.
+    inherited_project_id: ProjectId,
+    /// The existing inode that was written last, with its previous value. Its new entry follows, if it gets one.
+    replaced_inode: Option<(InodeNumber, InodeValue)>,
 }
 
 impl<'a, 'b> Repetition<'a, 'b> {
@@ -79,7 +91,14 @@ impl<'a, 'b> Repetition<'a, 'b> {
         steps: &[Step],
         context: &'a ReplayContext,
     ) -> Result<Effects, Conflict> {
-        let mut repetition = Self { operation, context, effects: Effects::default() };
+        let mut repetition = Self {
+            operation,
+            context,
+            effects: Effects::default(),
+            has_read_project_state: false,
+            inherited_project_id: ProjectId::NONE,
+            replaced_inode: None,
+        };
         steps.iter().try_for_each(|step| repetition.repeat_step(step))?;
         Ok(repetition.effects)
     }
@@ -99,6 +118,15 @@ impl<'a, 'b> Repetition<'a, 'b> {
                     return Err(build_conflict(&key, value.as_ref(), fingerprint));
                 }
             }
+            Step::ReadProjectState(inode, state) => {
+                let key = Key::for_inode(inode);
+                let value =
+                    self.operation.get(&key, LockMode::Shared)?.and_then(|value| decode_inode(&key, &value));
+                if value.is_some_and(|value| value.get_project_state() != state) {
+                    return Err(Conflict::ChangedRead(Some(key)));
+                }
+                self.has_read_project_state = true;
+            }
             Step::EndCaching { ref key, fingerprint, .. } => {
                 self.check_item(key, LockMode::Shared, fingerprint)?
             }
@@ -117,10 +145,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
             Step::UnknownAnswer | Step::UnknownCachedAnswer => return Err(Conflict::ChangedRead(None)),
             Step::AddUid(_) | Step::StartCaching(_) => {}
             Step::UseDeleteCredit => self.operation.use_delete_credit(),
-            Step::Put(ref key, ref value) => {
-                self.inspect_put(key, value)?;
-                self.operation.put(key.clone(), value.clone())?
-            }
+            Step::Put(ref key, ref value) => self.repeat_put(key, value)?,
             Step::Delete(ref key) => {
                 self.effects.is_destructive |= !self.is_created(key) && key.kind() != Some(KeyKind::Orphan);
                 self.operation.delete(key.clone())?
@@ -201,6 +226,11 @@ impl<'a, 'b> Repetition<'a, 'b> {
             }
             _ => self.operation.get(key, mode)?,
         };
+        if let Some(directory) =
+            value.as_ref().and_then(|value| decode_inode(key, value)).filter(InodeValue::is_directory)
+        {
+            self.inherited_project_id = directory.get_child_project_id();
+        }
         if Fingerprint::for_item(key, value.as_ref()) == expected {
             Ok(())
         } else {
@@ -208,18 +238,43 @@ impl<'a, 'b> Repetition<'a, 'b> {
         }
     }
 
-    fn inspect_put(&mut self, key: &Key, value: &Bytes) -> Result<(), Blocked> {
-        if key.kind() == Some(KeyKind::DirectoryEntry)
-            && let Ok(entry) = EntryValue::decode(value)
+    fn repeat_put(&mut self, key: &Key, value: &Bytes) -> Result<(), Conflict> {
+        let entry = EntryValue::decode(value).ok().filter(|_| key.kind() == Some(KeyKind::DirectoryEntry));
+        if let Some(entry) = entry
             && entry.is_directory()
             && self.operation.get(&Key::for_inode(InodeNumber(entry.inode)), LockMode::Exclusive)?.is_some()
         {
             self.effects.moved_directories.push((InodeNumber(entry.inode), key.clone()));
         }
-        let Some(old_value) = self.operation.get(key, LockMode::Exclusive)? else {
-            self.effects.created_keys.push(key.clone());
-            return Ok(());
+        let old_value = self.operation.get(key, LockMode::Exclusive)?;
+        let value = match decode_inode(key, value) {
+            Some(logged) if !self.has_read_project_state => {
+                let old = old_value.as_ref().and_then(|value| decode_inode(key, value));
+                self.replaced_inode = old.map(|old| (parse_item_key(key).inode, old));
+                self.derive_project_state(logged, old).encode()
+            }
+            _ => value.clone(),
         };
+        self.inspect_put(key, old_value, &value);
+        self.operation.put(key.clone(), value)?;
+        if let Some((inode, old)) = self.replaced_inode
+            && entry.is_some_and(|entry| InodeNumber(entry.inode) == inode)
+            && let Some(listener) = self.operation.shared.get_listener()
+        {
+            listener
+                .repeat_project_update(self.operation, inode, &old, parse_item_key(key).inode)
+                .ok_or(Conflict::ProjectBoundary(inode))?;
+        }
+        Ok(())
+    }
+
+    fn derive_project_state(&self, mut logged: InodeValue, old: Option<InodeValue>) -> InodeValue {
+        logged.set_project_id(self.inherited_project_id);
+        old.map_or(logged, |old| logged.with_project_state(old.get_project_state()))
+    }
+
+    fn inspect_put(&mut self, key: &Key, old_value: Option<Bytes>, value: &Bytes) {
+        let Some(old_value) = old_value else { return self.effects.created_keys.push(key.clone()) };
         let is_destructive = match (key.kind(), InodeValue::decode(&old_value), InodeValue::decode(value)) {
             (Some(KeyKind::Inode), Ok(old), Ok(new)) => {
                 let has_new_owner = (old.uid, old.gid) != (new.uid, new.gid);
@@ -232,7 +287,6 @@ impl<'a, 'b> Repetition<'a, 'b> {
             _ => true,
         };
         self.effects.is_destructive |= is_destructive && !self.is_created(key);
-        Ok(())
     }
 
     fn splice_chunk(
