@@ -42,8 +42,8 @@ fn send_notification(
     // SAFETY: the kernel only reads `parts`, and reports an invalid address as `EFAULT`.
     if unsafe { libc::writev(device.as_raw_fd(), parts.as_ptr(), parts.len() as _) } < 0 {
         let error = io::Error::last_os_error();
-        // `ENOENT` means that the kernel has no such inode, or that the connection has ended.
-        if !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) {
+        // `ENOENT` means that the kernel has no such inode. After the end of the connection, the errno depends on the kernel.
+        if !matches!(error.raw_os_error(), Some(libc::EFAULT | libc::ENOENT)) && is_connected(device) {
             tracing::warn!(code, %error, "notification failed");
         }
         return false;

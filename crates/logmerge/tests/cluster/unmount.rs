@@ -45,6 +45,16 @@ fn plain_umount_returns_after_the_commit() {
     run_as_root(|| assert_command_commits("umount extra"));
 }
 
+/// Recent kernels refuse a notification with `EINVAL` once the connection has ended.
+#[test]
+fn unmount_with_cached_files_logs_no_failed_notification() {
+    run_as_root(|| {
+        let cluster = run_mount_script("start_mount; cat extra/* > /dev/null; umount extra; wait $mount_id");
+        let log = std::fs::read_to_string(cluster.get_path("extra.log")).unwrap();
+        assert!(!log.is_empty() && !log.contains("notification failed"), "log={log}");
+    });
+}
+
 #[test]
 fn syncfs_returns_after_the_commit() {
     run_as_root(|| assert_command_commits("sync --file-system extra"));
