@@ -50,3 +50,6 @@ The lock now also ends when its thread looks up another name after a missing one
 | Within a parent, by any mount | 38, 30 | 33, 20 | 0, 0 | 0, 2 | 475 ms | 1,253 ms |
 
 No call gave an old answer or an error. The remaining stalls last an eighth of a lease, which is a timeout; their cause was not traced. No test asserts the gain, since it is a wall time.
+
+A later attempt to trace them met none. Three mounts renamed one directory 144 times between parents and 511 times within one, while two processes on each called `stat` below all three names.
+No call took over 1 s, with the dev profile and a load average above 100. The simulator has no kernel, and so cannot reach these timeouts.

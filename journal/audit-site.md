@@ -30,7 +30,7 @@ The comparison with the limit can fail: it showed 603 inodes of 503, and 382 of 
 
 ## Rejected
 
-- **A replay that ignores project ids.** It repeats stored values, so it would restore old ids below directories that the walk has finished.
+- **A replay that ignores project ids.** It repeats stored values, so it would restore old ids below directories that the walk has finished. It now [derives them again](replay-and-projects.md).
 - **A writable superblock during that exchange**, as on a mount that started read-only. The process of a remounted one refuses no change, so its bind mounts would be writable meanwhile, and for good if a removed file is open.
 
 ## Limits of the walk's suspension

@@ -42,5 +42,5 @@ Steal time is in parentheses, as seconds summed over 32 cores.
 | 2 | 5,440 / 4,402 | 81% | 25 / 48 | 14.9 / 21.5 | 30 / 296 | 1.96 / 2.16 |
 | 3 | 6,002 / 5,785 | 96% | 1 / 0 | 12.5 / 21.0 | 27 / 232 | 1.96 / 2.02 |
 
-The two quiet pairs meet the target of 95%, and the one with steal time misses it. In every pair, quotas raise the first lookup's p99 by about half and the longest call about eightfold. The cause was not examined.
+The two quiet pairs meet the target of 95%, and the one with steal time misses it. In every pair, quotas raise the first lookup's p99 by about half and the longest call about eightfold. The longest calls were [probably in the warm-up](replay-and-projects.md#the-longest-call-under-quotas).
 A file took 0.011 to 0.015 grants, and no credit was revoked.

@@ -158,7 +158,8 @@ The unlimited runs had lifetimes × 0.15, and 25 + 25 s. Their shares of time in
 
 The leader's runtime threads used 0.3 to 0.4 cores. Its profile was flat, so the earlier 1.0 did not recur and stays unexplained.
 
-In the minute of the unmounts, the mounts logged 14,750 inode invalidations that failed with `EINVAL`. That kernel probably answers so for an ended connection, which was not checked.
+In the minute of the unmounts, the mounts logged 14,750 inode invalidations that failed with `EINVAL`. A bare FUSE connection on Linux 7.3 shows the cause: the invalidation of an unknown inode gives `ENOENT` before `umount`, and `EINVAL` after it.
+The mount expected only `ENOENT` there. It now logs a failure only while `poll` shows a connection. An unmount with 200 cached files logged one such warning before, and logs none.
 One client also lost a shard server near the end of the 12-thread run, and its shard was moved.
 
 **Why the last were last.** There is no tail among the hosts: the last ends 1 to 2% after the 90%, and in each unlimited run it had over 60% steal time. But half of them need 12 to 29 s after that load,
