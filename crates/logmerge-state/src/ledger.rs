@@ -249,9 +249,9 @@ impl Ledger {
                 return Err(format!("block is freed twice (id={:?})", pair[0].id));
             }
             let Segment { live_bytes, live_blocks, .. } = &self.segments[&segment_id];
-            let retained = self.retention.get_retained_blocks(segment_id);
-            let (freed_bytes, current_bytes) = (sum_lengths(blocks), live_bytes - retained.length_bytes);
-            let is_last_free = blocks.len() as u64 == live_blocks.len() - retained.indexes.len();
+            let (retained_count, retained_bytes) = self.retention.count_retained_blocks(segment_id);
+            let (freed_bytes, current_bytes) = (sum_lengths(blocks), live_bytes - retained_bytes);
+            let is_last_free = blocks.len() as u64 == live_blocks.len() - retained_count;
             if freed_bytes > current_bytes || (is_last_free && freed_bytes < current_bytes) {
                 return Err(format!(
                     "freed lengths differ from the published ones (segment_id={segment_id}, \

@@ -195,6 +195,13 @@ impl Retention {
         self.iterate_entries(segment_id).any(|blocks| blocks.indexes.contains(block_index))
     }
 
+    /// Returns the number and the total length of the segment's retained blocks, without the cost of joining their bitmaps.
+    pub fn count_retained_blocks(&self, segment_id: SegmentId) -> (u64, u64) {
+        self.iterate_entries(segment_id).fold((0, 0), |(block_count, length_bytes), blocks| {
+            (block_count + blocks.indexes.len(), length_bytes + blocks.length_bytes)
+        })
+    }
+
     pub fn get_retained_blocks(&self, segment_id: SegmentId) -> BlockSet {
         let mut retained = BlockSet::default();
         self.iterate_entries(segment_id).for_each(|blocks| retained.add_blocks(blocks));
