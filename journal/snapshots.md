@@ -47,3 +47,44 @@ A client that renews its lease gets no deadline, unless it is cut off from the s
 
 The design reserved the bytes that the newest snapshot shares. That is too little while a snapshot is pending: the rounds before its cut can rewrite all that the previous one shares, and those after it a whole tree again.
 So each pending snapshot reserves its own tree. The 41 bytes that each block takes beyond its length count too, which needs a total of the main tree's blocks; the upgrade to version 5 computes it.
+
+A schedule deletes its oldest snapshot only after it has created the next. So on a full file system it deletes nothing, and the space of removed files returns only when an administrator deletes snapshots.
+Expiry by age would return it, but would also delete the last snapshots exactly when no new one can be made.
+
+## Measurements
+
+Both are single runs of temporary tests, in the optimized development profile, on a host with a load of 130 to 220 on 32 cores. So they are CPU time and virtual time.
+
+**The state.** One ledger got 40,000 data blocks for each second of 16 minutes, in 600 segments a minute. Each block was freed at a random time in the next few minutes, which is the worst case for the bitmaps.
+There was a snapshot each minute, and ten were kept. Files with inline data add nothing to a dead list but their leaves.
+
+| | No snapshots | Snapshots |
+|---|---|---|
+| Retained blocks | 0 | 24.0 million |
+| Encoded ledger after 13 and 16 minutes | 4.3 and 4.3 MB | 53.0 and 53.0 MB: 2 bytes for each retained block |
+| Check and free of one block | 0.30 µs | 1.23 µs at first; 0.60 µs once the check no longer joined the segment's bitmaps |
+| Longest creation | | 67 µs; 51 µs with a million more segments |
+| Longest reclaim of 256 segments | | 26 to 29 ms, so a command now takes 64 |
+
+**A workload like `churn`.** Eight library clients on the simulated cluster, with 1 to 2 ms of latency, created, renamed, shared and removed 1 KiB files in a closed loop for 190 s. The simulation charges no CPU time, so this shows
+only the waits that a snapshot adds. `scripts/measure-quotas BINARY snapshots` measures real mounts.
+
+| Snapshots | Files | Merge rounds | Commits | Session messages |
+|---|---|---|---|---|
+| None | 353,352 | 19 | 2,084 | 189,724 |
+| Each minute | 353,352 | 19 | 2,075 | 189,867 |
+| Each 10 s | 353,075 | 21 | 2,341 | 190,855 |
+
+## Each rule has a test that fails without it
+
+| Removed rule | Result |
+|---|---|
+| The reserve | The full file system never merges its deletes |
+| No open intent log at the cut | A snapshot has a copy of a counter at 101, and its source at 100 |
+| No round crosses the cut | A snapshot has later changes |
+| The wait for the clients' commits | The cut precedes their commits |
+| Entries pass to the predecessor | A snapshot loses blocks |
+| A scheduled cut replaces the routine one | 14 rounds instead of 11 |
+| The lookup of the nonce | **Passed.** The sweep of failover times never fell between the cut and its answer. A test now repeats a request at the next leader |
+
+One expectation was wrong: that a file system which refuses writes also refuses a snapshot. If the newest snapshot shares nearly the whole tree and everything is merged, the next needs almost no further reserve.

@@ -25,8 +25,8 @@ use crate::session::{CreationError, SnapshotOrigin, compute_snapshot_reserve};
 const MAX_CREATION_COUNT: usize = 64;
 /// A `Create` is answered within a lease divided by this.
 const ANSWER_TIMEOUT_DIVISOR: u32 = 10;
-/// Commits queue behind a `Reclaim`.
-const RECLAIM_SEGMENT_COUNT: u32 = 256;
+/// Commits queue behind a `Reclaim`, for up to 0.1 ms per segment.
+const RECLAIM_SEGMENT_COUNT: u32 = 64;
 
 struct Creation {
     nonce: u64,
