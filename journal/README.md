@@ -90,7 +90,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [replay-and-projects](replay-and-projects.md) | A replay derives project ids again, and compares them only for a walk | A new or removed project drops no change of a fenced node, except a directory's move across its boundary | Yes |
 | [quota-credit](quota-credit.md) | Replicate each client's quota credit, and revoke it before a refusal | Racing clients fill a limit exactly; 0.013 grants for each `churn` file | Yes |
 | [snapshots](snapshots.md) | A snapshot is a cut that no round crosses; dead lists of bitmaps; a reserve for its tree | A full file system keeps merging; a schedule adds no round | Yes |
-| [snapshot-mount](snapshot-mount.md) | A second, read-only FUSE file system without a session | Users restore with `cp`; the cluster never waits for it | Yes |
+| [snapshot-mount](snapshot-mount.md) | A second, read-only FUSE file system without a session | The cluster never waits for it; `cp -a` of small files takes under half the time of a normal mount | Yes |
 | [raft-log](raft-log.md) | Own log files instead of redb | One sync per append, about 3x faster | Yes |
 | [server-restart-rule](server-restart-rule.md) | A Raft id never survives a restart | An old disk cannot vote; a lost quorum needs all of three servers, or four of five | Yes |
 | [identity-after-recovery](identity-after-recovery.md) | Ids continue from the clock, and stores are identified | No reused block ids, and no store counted twice | Yes |

@@ -45,7 +45,7 @@ async fn call_mount(path: &Path, resumed_uid: Option<String>, timeout: Duration)
     let code = output.status.code().with_context(|| format!("the call ended with {}", output.status))?;
     match Errno::from_raw_os_error(code) {
         Errno::OPNOTSUPP | Errno::NODATA => {
-            bail!("the path is not in a logmerge mount of version 0.4.0 or later")
+            bail!("the path is not in a logmerge mount of version 0.4.0 or later, or is in a snapshot mount")
         }
         Errno::NOTCONN | Errno::CONNABORTED => {
             bail!("the mount's process has exited; unmount it and mount again")
