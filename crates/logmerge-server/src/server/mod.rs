@@ -5,6 +5,7 @@ mod block_verification;
 mod client_load;
 mod context;
 mod digests;
+mod group_sizes;
 mod health;
 mod held_views;
 mod host_state_reader;

@@ -10,25 +10,13 @@ use logmerge_state::{ClusterState, Command, Output, PlacementChange, PlacementPl
 use tokio::time::Instant;
 
 use super::Leader;
+use super::group_sizes::GroupSizes;
 use crate::session::{compute_claimed_bytes, compute_merge_reserve};
 
 /// After a drain, the free space must be at least this multiple of the merge reserve.
 const REQUIRED_RESERVE_FACTOR: u64 = 2;
-/// The ledger is scanned again after this long for each of its segments, which bounds the CPU time of the scans.
-const SCAN_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(50);
 /// Planning takes at most a tenth of a core.
 const PLANNING_INTERVAL_FACTOR: u32 = 9;
-
-/// Returns the bytes of each placement group, and the time of the next scan.
-async fn scan_group_sizes(state: ClusterState) -> (Vec<u64>, Instant) {
-    let (mut group_sizes, mut next_scan_time) = (vec![0; state.cluster_map().groups.len()], Instant::now());
-    for (group_index, size_bytes) in state.iterate_segment_sizes() {
-        group_sizes[group_index] += size_bytes;
-        next_scan_time += SCAN_INTERVAL_PER_SEGMENT;
-        tokio::task::coop::consume_budget().await;
-    }
-    (group_sizes, next_scan_time)
-}
 
 fn create_planner(state: &ClusterState) -> PlacementPlanner<'_> {
     let used_bytes = compute_claimed_bytes(state);
@@ -43,14 +31,20 @@ struct StoreReports {
 }
 
 /// Can take seconds for a thousand stores.
-fn plan_changes(state: &ClusterState, reports: StoreReports, group_sizes: &[u64]) -> Vec<PlacementChange> {
+fn plan_changes(
+    state: &ClusterState,
+    reports: StoreReports,
+    group_sizes: &GroupSizes,
+) -> Vec<PlacementChange> {
     for (store_id, membership) in reports.memberships {
         if create_planner(state).check_membership(store_id, membership).is_ok() {
             return vec![PlacementChange::SetMembership { store_id, membership }];
         }
     }
-    let planner = create_planner(state).with_unwritable_stores(reports.unwritable_stores);
-    let mut changes = planner.plan_changes(&reports.epochs, group_sizes);
+    let planner = create_planner(state)
+        .with_unwritable_stores(reports.unwritable_stores)
+        .with_lasting_sizes(group_sizes.compute_lasting_sizes());
+    let mut changes = planner.plan_changes(&reports.epochs, group_sizes.get_current_sizes());
     if state.needs_block_verification {
         // A leaving store may have the only copies that match their references.
         changes.retain(|change| !matches!(change, PlacementChange::FinishMove { .. }));
@@ -85,14 +79,13 @@ impl Leader {
     }
 
     pub(super) async fn repair_placement(&self) -> Result<(), NotLeader> {
-        let (mut group_sizes, mut next_scan_time) = (Vec::new(), Instant::now());
+        let mut group_sizes = GroupSizes::new(self.lease());
         let mut planning_duration = Duration::ZERO;
         loop {
             tokio::time::sleep((self.lease() / 10).max(planning_duration * PLANNING_INTERVAL_FACTOR)).await;
             let group_count = self.leadership.read(|state| state.cluster_map().groups.len());
-            if Instant::now() >= next_scan_time || group_sizes.len() != group_count {
-                (group_sizes, next_scan_time) =
-                    scan_group_sizes(self.leadership.read(ClusterState::clone_without_log_index)).await;
+            if group_sizes.needs_scan(group_count) {
+                group_sizes.scan_ledger(self.leadership.read(ClusterState::clone_without_log_index)).await;
             }
             let state = self.leadership.read(ClusterState::clone_without_log_index);
             let (map_epoch, start_time) = (state.cluster_map().epoch, Instant::now());

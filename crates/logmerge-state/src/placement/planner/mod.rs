@@ -36,6 +36,8 @@ pub struct PlacementPlanner<'a> {
     /// Those of `active_stores` that suffice to find the least overlap.
     representatives: Vec<StoreId>,
     unwritable_stores: Vec<StoreId>,
+    /// `None` if all data counts as lasting.
+    lasting_sizes: Option<Vec<u64>>,
     /// No replacement lowers the cluster's capacity below this.
     required_capacity_bytes: u64,
     /// The groups that occupy space on each store, planned moves included.
@@ -57,6 +59,7 @@ impl<'a> PlacementPlanner<'a> {
             domains,
             active_stores,
             unwritable_stores: Vec::new(),
+            lasting_sizes: None,
             leaving_counts,
             // A move that lowers no capacity is possible on a full file system too.
             required_capacity_bytes: required_capacity_bytes.min(placement.capacity_bytes),
@@ -67,6 +70,11 @@ impl<'a> PlacementPlanner<'a> {
     /// `unwritable_stores` are up, and report a write error.
     pub fn with_unwritable_stores(self, unwritable_stores: Vec<StoreId>) -> Self {
         Self { unwritable_stores, ..self }
+    }
+
+    /// `lasting_sizes` are the sizes of the groups without their newest data, which may be deleted before a move ends.
+    pub fn with_lasting_sizes(self, lasting_sizes: Vec<u64>) -> Self {
+        Self { lasting_sizes: Some(lasting_sizes), ..self }
     }
 
     /// Returns the reason why `store_id` cannot be given `membership`.

@@ -3,7 +3,8 @@
 //! New data spreads evenly over the groups, so each store gets groups in proportion to its capacity. The data that exists
 //! may be uneven, so a store is **overfull** if it is much fuller than that predicts. Large groups leave an overfull store
 //! until it is down to a lower, **settled** usage, and no move for the sake of group counts fills a store beyond that. So the two
-//! kinds of moves do not undo each other, and churn of less than the difference starts neither.
+//! kinds of moves do not undo each other, and churn of less than the difference starts neither. A group counts as large only by
+//! its lasting data: short-lived data would fill another group of the same store directly after each move.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -125,6 +126,7 @@ impl<'a> Balancer<'a> {
     /// Finds the largest group of one of `old_stores` above `max_usage` that fits elsewhere, and the store that it fills least.
     fn find_byte_move(&self, old_stores: &[StoreId], max_usage: f64) -> Option<Move> {
         let stores = self.used_bytes.keys().copied();
+        let lasting_sizes = self.planner.lasting_sizes.as_deref().unwrap_or(self.group_sizes);
         old_stores.iter().copied().filter(|&store_id| self.get_usage(store_id, 0) > max_usage).find_map(
             |old_store| {
                 let mean_bytes = self.used_bytes[&old_store] / self.planner.group_counts[&old_store];
@@ -132,7 +134,9 @@ impl<'a> Balancer<'a> {
                     let size_bytes = self.group_sizes[group_index];
                     let get_usage = |candidate: &Move| self.get_usage(candidate.new_store, size_bytes as i64);
                     (stores.clone())
-                        .filter(|&new_store| size_bytes >= mean_bytes && self.planner.has_room(new_store))
+                        .filter(|&new_store| {
+                            lasting_sizes[group_index] >= mean_bytes && self.planner.has_room(new_store)
+                        })
                         .map(|new_store| Move { group_index, old_store, new_store })
                         .filter(|&candidate| self.is_allowed(candidate, max_usage))
                         .min_by(|left, right| get_usage(left).total_cmp(&get_usage(right)))
