@@ -53,7 +53,7 @@ Expiry by age would return it, but would also delete the last snapshots exactly 
 
 ## Measurements
 
-Both are single runs of temporary tests, in the optimized development profile, on a host with a load of 130 to 220 on 32 cores. So they are CPU time and virtual time.
+The first two are single runs of temporary tests, in the optimized development profile, on a host with a load of 130 to 220 on 32 cores. So they are CPU time and virtual time.
 
 **The state.** One ledger got 40,000 data blocks for each second of 16 minutes, in 600 segments a minute. Each block was freed at a random time in the next few minutes, which is the worst case for the bitmaps.
 There was a snapshot each minute, and ten were kept. Files with inline data add nothing to a dead list but their leaves.
@@ -74,6 +74,13 @@ only the waits that a snapshot adds. `scripts/measure-quotas BINARY snapshots` m
 | None | 353,352 | 19 | 2,084 | 189,724 |
 | Each minute | 353,352 | 19 | 2,075 | 189,867 |
 | Each 10 s | 353,075 | 21 | 2,341 | 190,855 |
+
+**Real mounts.** That script, with six mounts of a development build, in the order below. Other work raised the load from 45 to 87 meanwhile, so these runs cannot resolve 5%.
+
+| Mode | `snapshots` | `on` | `on` | `snapshots` | `snapshots` | `on` |
+|---|---|---|---|---|---|---|
+| Files/s | 2,469 | 1,867 | 1,649 | 1,555 | 1,628 | 1,532 |
+| Longest call, ms | 57 | 60 | 58 | 302 | 56 | 79 |
 
 ## Each rule has a test that fails without it
 

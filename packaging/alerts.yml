@@ -37,7 +37,7 @@ groups:
         expr: max(logmerge_space_available_bytes) < 0.1 * max(logmerge_space_capacity_bytes)
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "Less than 10% of the space is available. Delete files or add a store."}
+        annotations: {summary: "Less than 10% of the space is available. Delete files or snapshots, or add a store."}
       - alert: LogmergeBacklogTrees
         expr: max(logmerge_backlog_trees / logmerge_backlog_hard_trees) > 0.5
         for: 5m

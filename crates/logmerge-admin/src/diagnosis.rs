@@ -161,7 +161,7 @@ pub fn list_problems(status: &ClusterStatus, settings: &Settings) -> Vec<String>
         && status.space.available_bytes < status.space.capacity_bytes / 100 * LOW_SPACE_PERCENT
     {
         problems.push(format!(
-            "Only {} is available, after which writes fail with ENOSPC. Delete files or add a store.",
+            "Only {} is available, after which writes fail with ENOSPC. Delete files or snapshots, or add a store.",
             ByteSize(status.space.available_bytes)
         ));
     }

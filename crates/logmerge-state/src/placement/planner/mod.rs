@@ -112,7 +112,7 @@ impl<'a> PlacementPlanner<'a> {
             while members.len() < REPLICA_COUNT {
                 members.push(self.reserve_target(group_index, &members, &targets).ok_or_else(|| {
                     format!(
-                        "the data would not fit on the remaining stores, with each replica on another host; add a store or delete files \
+                        "the data would not fit on the remaining stores, with each replica on another host; add a store, or delete files or snapshots \
                          (store_id={store_id}, required_capacity_bytes={})",
                         self.required_capacity_bytes
                     )
