@@ -36,3 +36,5 @@ on loopback, with the default settings and the dev profile. Other builds held it
 
 - A snapshot from before the first mount has no root inode, and its error failed the listing of every snapshot. It now reads as an empty directory, and an unreadable snapshot is still listed.
 - `fuser` negotiates asynchronous direct I/O by default. With all stores paused, no signal then ended a `dd iflag=direct`.
+- A read of a deleted snapshot retried its freed block until the next periodic list, for up to 4.9 s. A read that waits now asks the leader every 0.5 s, and the longest took 0.51 s.
+  The run had a snapshot each second of which two were kept, two writing mounts and six readers, for 45 s. All 12,609 files that were read had the right checksum, and 147 directory walks ended with `ESTALE`.

@@ -22,7 +22,7 @@ use tokio_util::sync::CancellationToken;
 pub const SNAPSHOT_NAME_TTL: Duration = Duration::from_millis(500);
 /// Bounds the load that the users of one mount can put on the leader.
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_millis(50);
-/// The longest that a read of a deleted snapshot retries.
+/// An idle mount thereby drops deleted snapshots, and takes part in a rotation of the credentials.
 const MAX_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
 /// After this time without an answer, requests use the last list.
 const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -128,6 +128,13 @@ impl Catalog {
             (list.request_time, list.is_outdated) = (request_time, false);
         });
         Ok(())
+    }
+
+    /// Returns once `snapshot` is no longer listed. Asks the leader meanwhile, since a slow read may be retrying a freed block.
+    pub async fn wait_for_deletion(&self, snapshot: &OpenSnapshot) {
+        while timeout(SNAPSHOT_NAME_TTL, snapshot.deletion.cancelled()).await.is_err() {
+            self.refresh_request.notify_one();
+        }
     }
 
     /// Applies `read` to the first list that is `is_sufficient`, or that was requested after this call.

@@ -88,11 +88,11 @@ impl SnapshotTree {
         read: impl FnOnce(Arc<OpenSnapshot>, InodeNumber) -> F,
     ) -> Result<T> {
         let (snapshot, inode) = self.nodes.resolve_node(node_id)?;
-        let deletion = snapshot.deletion.clone();
-        deletion
-            .run_until_cancelled(read(snapshot, inode))
-            .await
-            .unwrap_or(Err(Error::from_errno(libc::ESTALE)))
+        tokio::select! {
+            biased;
+            result = read(snapshot.clone(), inode) => result,
+            () = self.catalog.wait_for_deletion(&snapshot) => Err(Error::from_errno(libc::ESTALE)),
+        }
     }
 
     fn convert_attributes(&self, snapshot: &Arc<OpenSnapshot>, attributes: &Attributes) -> FileAttr {
