@@ -11,6 +11,7 @@
 
 mod builder;
 mod cursor;
+mod diff;
 mod insert;
 mod key_space;
 mod leaf_encoder;
@@ -20,6 +21,7 @@ mod reader;
 
 pub use builder::{LeafBuilder, NodeBuilder, ParentBuilder, build_root};
 pub use cursor::Cursor;
+pub use diff::{DiffCursor, ItemChange};
 pub use insert::{TreeOptions, insert_items};
 pub use memory_store::{BlockCounters, MemoryBlockStore};
 pub use merged_cursor::MergedCursor;

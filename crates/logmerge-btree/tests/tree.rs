@@ -283,3 +283,37 @@ async fn merged_cursor_skips_to_ascending_ranges_without_reading_the_gaps() {
         assert!(read_count <= max_read_count, "max_gap={max_gap}, read_count={read_count}");
     }
 }
+
+#[tokio::test]
+async fn diff_returns_each_changed_item_and_reads_only_unshared_nodes() {
+    let mut random = SmallRng::seed_from_u64(1);
+    for (item_count, change_count) in [(1, 3000), (20_000, 1), (20_000, 30), (20_000, 3000)] {
+        let (mut store, reader, old_root) = create_tree(item_count).await;
+        let old_block_count = store.list_blocks().len();
+        let mut items = create_items((0..21_000).filter(|_| random.random_ratio(change_count, 7000)), 2);
+        items.iter_mut().step_by(2).for_each(|item| item.value = Some("new".into()));
+        let new_root = insert_items(&reader, &mut store, Some(old_root), &items, SMALL_NODES).await.unwrap();
+        let new_block_count = store.list_blocks().len() - old_block_count;
+        let mut expected = Vec::new();
+        for Item { key, value, .. } in items {
+            let old_value = reader.get_item(Some(old_root), &key).await.unwrap().and_then(|item| item.value);
+            expected.extend((old_value != value).then_some(ItemChange { key, old_value, new_value: value }));
+        }
+        assert!(!expected.is_empty());
+        for roots in [[old_root, new_root], [new_root, old_root]] {
+            let initial_read_count = store.get_counters().read_count;
+            let cached_reader = NodeReader::with_cache(Arc::new(store.clone()), 64 << 20);
+            let mut cursor = DiffCursor::new(&cached_reader, Some(roots[0]), Some(roots[1]));
+            for change in &mut expected {
+                assert_eq!(cursor.next_change().await.unwrap().as_ref(), Some(&*change));
+                std::mem::swap(&mut change.old_value, &mut change.new_value);
+            }
+            assert_eq!(cursor.next_change().await.unwrap(), None);
+            let read_count = (store.get_counters().read_count - initial_read_count) as usize;
+            assert!(
+                read_count <= 2 * new_block_count,
+                "read_count={read_count}, new_block_count={new_block_count}"
+            );
+        }
+    }
+}

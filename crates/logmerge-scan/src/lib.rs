@@ -1,10 +1,12 @@
-//! Reads a consistent view of the file system from the stores, without locks: `du`, `find`, and the view that `fsck` checks.
+//! Reads a consistent view of the file system from the stores, without locks: `du`, `find`, `snapshot diff`, and the view that `fsck` checks.
 
+mod diff;
 mod disk_usage;
 mod filter;
 mod find;
 mod held_view;
 mod log_trees;
+mod name_search;
 mod relative_path;
 mod sorted_table;
 mod walk;
@@ -15,6 +17,7 @@ use std::path::PathBuf;
 
 use logmerge_format::{BlockError, FormatError, InodeNumber};
 
+pub use diff::{Change, diff_snapshots};
 pub use disk_usage::{DiskUsage, OwnerKind, UsageRow, UsageTable, measure_usage};
 pub use filter::{Filter, NamePattern, TimeField};
 pub use find::{FindOptions, find_files};

@@ -12,6 +12,12 @@ const SEPARATOR: u8 = 0;
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RelativePath(Vec<u8>);
 
+impl<'a> FromIterator<&'a [u8]> for RelativePath {
+    fn from_iter<I: IntoIterator<Item = &'a [u8]>>(names: I) -> Self {
+        Self(names.into_iter().flat_map(|name| [&[SEPARATOR], name]).flatten().copied().collect())
+    }
+}
+
 impl RelativePath {
     pub(crate) fn join(&self, name: &[u8]) -> Self {
         Self([&self.0[..], &[SEPARATOR], name].concat())

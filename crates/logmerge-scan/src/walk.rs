@@ -36,7 +36,7 @@ use crate::{
     SkippedNames,
 };
 
-const NODE_CACHE_BYTES: usize = 64 << 20;
+pub const NODE_CACHE_BYTES: usize = 64 << 20;
 /// A task passes on its matches and its visits for the next pass when they have this size.
 const MAX_OUTPUT_BYTES: usize = 512 << 10;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);

@@ -1,4 +1,4 @@
-//! `du` and `find` on a simulated cluster, against a depth-first walk through a client.
+//! `du`, `find` and `snapshot diff` on a simulated cluster, against a depth-first walk through a client.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsStr;
@@ -10,10 +10,11 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
+use logmerge_admin::AdminClient;
 use logmerge_client::{BacklogPolicy, Client, ClientOptions};
-use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key};
+use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, NodeRef};
 use logmerge_fs::{
-    AttributeChanges, Attributes, CreateOptions, FileSystem, FileType, Options, Owner, XattrMode,
+    AttributeChanges, Attributes, CreateOptions, FileSystem, FileType, Options, Owner, TimeChange, XattrMode,
 };
 use logmerge_rpc::{Role, Transport};
 use logmerge_runtime::{ByteSize, Settings};
@@ -445,4 +446,137 @@ async fn orphans_are_omitted_and_corrupt_entries_are_skipped() {
     let query = fixture.create_query("/", Filter::default()).await;
     let (matches, result) = fixture.find_matches(&query, ALL_FILES, &ScanOptions::default()).await;
     assert_eq!((matches.len(), result.unwrap().count), (3, 3));
+}
+
+/// What a client reads of each inode at the time of a snapshot.
+struct SnapshotModel {
+    root: Option<NodeRef>,
+    /// By path.
+    inodes: BTreeMap<PathBuf, InodeNumber>,
+    /// The attributes that make a change, the contents, and an xattr.
+    states: BTreeMap<InodeNumber, String>,
+}
+
+/// A directory, a name in it, and the inode of that name.
+type Link = (InodeNumber, PathBuf, InodeNumber);
+
+impl SnapshotModel {
+    fn get_link(&self, path: &Path) -> Option<Link> {
+        Some((self.inodes[path.parent()?], path.file_name()?.into(), self.inodes[path]))
+    }
+
+    fn list_links(&self) -> BTreeSet<Link> {
+        self.inodes.keys().filter_map(|path| self.get_link(path)).collect()
+    }
+}
+
+impl Fixture {
+    async fn create_snapshot(&self, name: &str) -> SnapshotModel {
+        let admin = AdminClient::new(self.transport.clone(), Duration::from_secs(60));
+        let root = admin.wait_for_snapshot(admin.create_snapshot(name).await.unwrap().id).await.unwrap();
+        let mut model = SnapshotModel { root, inodes: BTreeMap::new(), states: BTreeMap::new() };
+        for (path, file) in self.list_files("/").await {
+            let mut contents = Vec::new();
+            if file.file_type == FileType::Regular {
+                contents = self.clients[0].read(&path).await.unwrap();
+            }
+            let xattr = self.clients[0].get_xattr(file.inode, "user.a").await.ok();
+            let attributes = (file.permissions, file.uid, file.gid, file.atime, file.mtime);
+            let nonzero_count = contents.iter().filter(|byte| **byte != 0).count();
+            model
+                .states
+                .insert(file.inode, format!("{attributes:?} {} {nonzero_count} {xattr:?}", contents.len()));
+            model.inodes.insert(path, file.inode);
+        }
+        model
+    }
+
+    async fn list_changes(
+        &self,
+        old: &SnapshotModel,
+        new: &SnapshotModel,
+        options: &ScanOptions,
+    ) -> Vec<Change> {
+        let mut changes = Vec::new();
+        let add_change = |change| {
+            changes.push(change);
+            Ok(())
+        };
+        diff_snapshots(&self.transport, old.root, new.root, options, add_change).await.unwrap();
+        changes.sort();
+        changes
+    }
+}
+
+fn assert_changes_equal_models(changes: &[Change], old: &SnapshotModel, new: &SnapshotModel) {
+    let get_link =
+        |model: &SnapshotModel, path: &RelativePath| model.get_link(&path.to_path("/".as_ref())).unwrap();
+    let (mut links, mut modified_inodes) = (old.list_links(), Vec::new());
+    let (mut removed_inodes, mut added_inodes) = (BTreeSet::new(), BTreeSet::new());
+    for change in changes {
+        if let Change::Modified(path) = change {
+            modified_inodes.push(new.inodes[&path.to_path("/".as_ref())]);
+            continue;
+        }
+        let (old_path, new_path) = change.get_paths();
+        let (old_link, new_link) =
+            (old_path.map(|path| get_link(old, path)), new_path.map(|path| get_link(new, path)));
+        assert!(old_link.as_ref().is_none_or(|link| links.remove(link)), "{change:?}");
+        assert!(new_link.clone().is_none_or(|link| links.insert(link)), "{change:?}");
+        match (old_link, new_link) {
+            (Some(old_link), Some(new_link)) => assert!(old_link.2 == new_link.2 && old_link != new_link),
+            (old_link, new_link) => {
+                removed_inodes.extend(old_link.map(|link| link.2));
+                added_inodes.extend(new_link.map(|link| link.2));
+            }
+        }
+    }
+    assert_eq!(links, new.list_links());
+    assert!(removed_inodes.is_disjoint(&added_inodes), "a rename was not recognized");
+    let is_modified =
+        |inode: &InodeNumber| new.states.get(inode).is_some_and(|state| *state != old.states[inode]);
+    modified_inodes.sort();
+    assert_eq!(modified_inodes, Vec::from_iter(old.states.keys().copied().filter(is_modified)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn diff_equals_the_difference_of_random_trees_in_both_directions() {
+    let (fixture, mut random) = (Fixture::start(3).await, Xoshiro256PlusPlus::seed_from_u64(3));
+    let mut snapshots = vec![fixture.create_snapshot("empty").await];
+    for change_count in [400, 100, 5] {
+        fixture.change_tree(&mut random, change_count).await;
+        snapshots.push(fixture.create_snapshot(&format!("after-{change_count}")).await);
+    }
+    for old in &snapshots {
+        for new in &snapshots {
+            let changes = fixture.list_changes(old, new, &ScanOptions::default()).await;
+            assert_changes_equal_models(&changes, old, new);
+            assert_eq!(fixture.list_changes(old, new, &create_spill_options()).await, changes);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn diff_reads_few_blocks_and_sees_a_write_that_keeps_the_mtime() {
+    let fixture = Fixture::start(1).await;
+    let client = &fixture.clients[0];
+    fixture.create_files("top", 5000).await;
+    let first = fixture.create_snapshot("first").await;
+    client.remove_file("top/3/70").await.unwrap();
+    client.rename_path("top/90/1800", "top/90/renamed").await.unwrap();
+    let file = client.open_path("top/90/renamed").await.unwrap();
+    let mtime = Some(TimeChange::At(client.metadata("top/90/renamed").await.unwrap().mtime));
+    file.write_at(0, &[0]).await.unwrap();
+    file.set_attributes(AttributeChanges { mtime, ..AttributeChanges::default() }).await.unwrap();
+    let second = fixture.create_snapshot("second").await;
+
+    let changes = fixture.list_changes(&first, &second, &ScanOptions::default()).await;
+    assert_changes_equal_models(&changes, &first, &second);
+    let read_count = fixture.get_block_read_count();
+    assert_eq!(changes.len(), 5);
+    assert!(fixture.list_changes(&second, &second, &ScanOptions::default()).await.is_empty());
+    assert_eq!(fixture.get_block_read_count(), read_count);
+    fixture.count_root_inodes().await;
+    let scan_read_count = fixture.get_block_read_count() - read_count;
+    assert!(read_count < scan_read_count / 4, "read_count={read_count}, scan_read_count={scan_read_count}");
 }

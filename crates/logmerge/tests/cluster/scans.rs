@@ -1,4 +1,4 @@
-//! `logmerge du` and `logmerge find`, against GNU `du` and `find` through a mount.
+//! `logmerge du` and `logmerge find`, against GNU `du` and `find` through a mount, and `logmerge snapshot diff`.
 
 use std::process::Stdio;
 
@@ -83,4 +83,27 @@ fn json_is_complete_and_failures_are_reported() {
             cluster.create_command(arguments).stdout(writer).stderr(Stdio::piped()).output().unwrap();
         assert_eq!((output.status.code(), String::from_utf8_lossy(&output.stderr)), (Some(1), "".into()));
     }
+}
+
+#[test]
+fn snapshot_diff_lists_each_kind_of_change() {
+    let cluster = Cluster::start("--mounts 1");
+    cluster.run_script(CREATE_TREE);
+    cluster.run_command("snapshot create old --no-wait");
+    cluster.run_script("cd mnt/0/top; mv a-b renamed; rm fifo; mkdir new; echo more >> a/Small.BAM");
+    cluster.run_command("snapshot create new --no-wait");
+    let list_sorted_lines = |arguments| {
+        let mut lines = Vec::from_iter(cluster.run_command(arguments).lines().map(String::from));
+        lines.sort();
+        lines
+    };
+    let expected =
+        ["+\t/top/new", "-\t/top/fifo", "M\t/top", "M\t/top/a/Small.BAM", "R\t/top/a-b\t/top/renamed"];
+    assert_eq!(list_sorted_lines("snapshot diff old new"), expected);
+    let lines = list_sorted_lines("snapshot diff new old --json");
+    assert_eq!(lines[0], r#"{"change":"added","old":null,"new":{"path":"/top/fifo"}}"#);
+    assert_eq!(lines[4], r#"{"change":"renamed","old":{"path":"/top/renamed"},"new":{"path":"/top/a-b"}}"#);
+    assert!(cluster.run_command("snapshot diff old new --print0").contains("R\0/top/a-b\0/top/renamed\0"));
+    assert_eq!(cluster.run_command("snapshot diff new new"), "");
+    cluster.assert_command_fails("snapshot diff old missing", "no such snapshot");
 }

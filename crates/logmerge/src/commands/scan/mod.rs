@@ -1,5 +1,6 @@
-//! `logmerge du` and `logmerge find`, and what they share.
+//! `logmerge du`, `logmerge find` and `logmerge snapshot diff`, and what they share.
 
+pub mod diff;
 pub mod du;
 mod filter;
 pub mod find;

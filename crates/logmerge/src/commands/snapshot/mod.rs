@@ -10,6 +10,7 @@ use logmerge_fuse::SNAPSHOT_NAME_TTL;
 use logmerge_rpc::messages::{SnapshotSchedule, SnapshotTree, check_schedule_name, check_snapshot_name};
 
 use self::listing::{ListReport, ScheduleRow, SnapshotRow, describe_missing_clients, format_schedule_table};
+use super::scan::diff;
 use crate::options::GlobalOptions;
 use crate::process::{print_json, print_line, watch_termination};
 use crate::progress::create_spinner;
@@ -45,6 +46,14 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Action {
+    #[command(flatten)]
+    Request(RequestAction),
+    /// List the files that were added, removed, renamed or modified between two snapshots
+    Diff(diff::Arguments),
+}
+
+#[derive(clap::Subcommand)]
+enum RequestAction {
     /// Create a snapshot of every call that has returned, synced or not, and wait until it can be read
     Create {
         /// Up to 128 ASCII letters, digits and `._-+:`, starting with a letter or a digit
@@ -169,21 +178,25 @@ async fn run_schedule_action(admin: &AdminClient, action: ScheduleAction) -> any
     }
 }
 
-async fn run_action(admin: &AdminClient, action: Action) -> anyhow::Result<()> {
+async fn run_action(admin: &AdminClient, action: RequestAction) -> anyhow::Result<()> {
     match action {
-        Action::Create { name, no_wait, json } => {
+        RequestAction::Create { name, no_wait, json } => {
             create_snapshot(admin, &name, no_wait, json).await.context("create snapshot failed")
         }
-        Action::List { json } => {
+        RequestAction::List { json } => {
             let report = ListReport::new(&admin.list_snapshots().await?);
             if json { print_json(&report) } else { print_line(report) }
         }
-        Action::Delete { names } => delete_snapshots(admin, names).await,
-        Action::Schedule(action) => run_schedule_action(admin, action).await,
+        RequestAction::Delete { names } => delete_snapshots(admin, names).await,
+        RequestAction::Schedule(action) => run_schedule_action(admin, action).await,
     }
 }
 
 pub async fn run(Arguments { action }: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
+    let action = match action {
+        Action::Diff(arguments) => return diff::run(arguments, options).await,
+        Action::Request(action) => action,
+    };
     let (admin, termination) = (options.create_admin_client()?, watch_termination()?);
     tokio::select! {
         result = run_action(&admin, action) => result,
