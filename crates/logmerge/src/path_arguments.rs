@@ -1,4 +1,4 @@
-//! Resolves a path that is below a mount on this machine, or else in the file system. Symbolic links are followed.
+//! Resolves a path that is below a mount on this machine, or else absolute in the file system. Symbolic links are followed.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -35,6 +35,11 @@ pub async fn resolve_mounted_path(config: &ClusterConfig, path: &Path) -> anyhow
 }
 
 pub async fn resolve_unmounted_path(file_system: &FileSystem, path: &Path) -> anyhow::Result<InodeNumber> {
+    // `.` would be the root, and the paths that `find` prints would name local files.
+    ensure!(
+        path.is_absolute(),
+        "the path is not below a logmerge mount, and a path in the file system must start with a slash (path={path:?})"
+    );
     file_system.resolve_path(path).await.with_context(|| {
         format!("the path is neither below a logmerge mount nor in the file system (path={path:?})")
     })

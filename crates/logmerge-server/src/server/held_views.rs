@@ -65,7 +65,7 @@ impl HeldViews {
         if matches!(request, HeldViewRequest::Create) && !self.views.contains_key(&view_id) {
             if self.views.len() == MAX_VIEW_COUNT {
                 return Err(ServerError::Rejected(format!(
-                    "too many checks are running (max_count={MAX_VIEW_COUNT})"
+                    "too many checks and scans are running (max_count={MAX_VIEW_COUNT})"
                 )));
             }
             self.views.insert(view_id, HeldView { state, creation_time: Instant::now(), expiry_time });

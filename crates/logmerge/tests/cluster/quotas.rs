@@ -46,7 +46,7 @@ fn project_limit_is_reached_by_several_mounts_and_shown_by_df() {
     cluster.run_script(
         "cd mnt/2/projects/a; exec 3< earlier; rm earlier; exec 3<&-; head -c 4M /dev/zero > later",
     );
-    cluster.run_command("quota remove --path projects/a");
+    cluster.run_command("quota remove --path /projects/a");
     cluster.run_script("cp mnt/0/projects/a/later mnt/0/projects/a/copy");
     assert!(list_quotas(&cluster, "project").is_empty());
     cluster.run_command("fsck");
@@ -56,7 +56,7 @@ fn project_limit_is_reached_by_several_mounts_and_shown_by_df() {
 fn owners_are_limited_by_name_or_number_and_invalid_input_changes_nothing() {
     let cluster = Cluster::start("");
     cluster.run_script("mkdir -p mnt/0/outer/inner; touch mnt/0/file");
-    cluster.run_command("quota set --path outer --bytes unlimited");
+    cluster.run_command("quota set --path /outer --bytes unlimited");
     cluster.run_command("quota set --user root --inodes 5");
     cluster.run_command("quota set --group 4242 --inodes 0");
     cluster.run_script("touch mnt/1/last");
@@ -70,11 +70,11 @@ fn owners_are_limited_by_name_or_number_and_invalid_input_changes_nothing() {
         ("set --user 0 --inodes 1GiB", "invalid value '1GiB'"),
         ("set --user 0", "required"),
         ("set --user 0 --group 0 --bytes 1G", "cannot be used with"),
-        ("set --path missing --bytes 1G", "neither below a logmerge mount nor in the file system"),
+        ("set --path /missing --bytes 1G", "neither below a logmerge mount nor in the file system"),
         ("set --path mnt/0/file --bytes 1G", "not a directory"),
-        ("set --path outer/inner --bytes 1G", "cannot be nested"),
+        ("set --path /outer/inner --bytes 1G", "cannot be nested"),
         ("set --project 7 --bytes 1G", "no such project"),
-        ("remove --path outer/inner", "not the top of a project"),
+        ("remove --path /outer/inner", "not the top of a project"),
         ("remove --user 77", "user 77 has no limit"),
     ] {
         cluster.assert_command_fails(&format!("quota {arguments}"), expected_message);

@@ -53,7 +53,7 @@ fn results_equal_those_of_gnu_tools_without_a_sync() {
         );
     }
     assert_eq!(cluster.run_command("du -h --by user /top/a-b/link"), "300.0K\t54321\t/top/a-b/link\n");
-    assert_eq!(cluster.run_command("du --inodes --by group top"), "13\troot\ttop\n3\t54322\ttop\n");
+    assert_eq!(cluster.run_command("du --inodes --by group /top"), "13\troot\t/top\n3\t54322\t/top\n");
 }
 
 #[test]
@@ -66,17 +66,18 @@ fn json_is_complete_and_failures_are_reported() {
     assert_eq!(parse_output("du --json --by user mnt/0/top/a-b"), expected);
     let numbers: Value =
         serde_json::from_str(&cluster.run_script("stat -c '[%i,%Z]' mnt/0/top/$'\\xff'")).unwrap();
-    let expected = json!({"path": "top/\u{fffd}", "path_bytes": b"top/\xff", "type": "f", "inode": numbers[0],
+    let expected = json!({"path": "/top/\u{fffd}", "path_bytes": b"/top/\xff", "type": "f", "inode": numbers[0],
         "permissions": 0o640, "link_count": 1, "uid": 0, "gid": 0, "size_bytes": 0, "allocated_bytes": 0, "mtime": 1000,
         "ctime": numbers[1]});
-    assert_eq!(parse_output("find top --json --older-than 1year"), expected);
+    assert_eq!(parse_output("find /top --json --older-than 1year"), expected);
 
+    cluster.assert_command_fails("find .", "must start with a slash");
     cluster.assert_command_fails("du /missing", "neither below a logmerge mount nor in the file system");
     cluster.assert_command_fails("find mnt/0/top/dangling", "No such file or directory");
-    cluster.assert_command_fails("find top --name a/deep", "cannot contain a slash");
-    cluster.assert_command_fails("find top --type x", "possible values: f, d, l");
-    cluster.assert_command_fails("du top --user nobody-has-this-name", "no such user");
-    for arguments in ["find top", "du top"] {
+    cluster.assert_command_fails("find /top --name a/deep", "cannot contain a slash");
+    cluster.assert_command_fails("find /top --type x", "possible values: f, d, l");
+    cluster.assert_command_fails("du /top --user nobody-has-this-name", "no such user");
+    for arguments in ["find /top", "du /top"] {
         let (reader, writer) = std::io::pipe().unwrap();
         drop(reader);
         let output =

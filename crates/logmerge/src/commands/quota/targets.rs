@@ -13,7 +13,7 @@ use crate::path_arguments::{is_below_mount, resolve_mounted_path, resolve_unmoun
 #[derive(clap::Args)]
 #[group(required = true, multiple = false)]
 pub struct Target {
-    /// A directory below a mount on this machine, or else a path in the file system
+    /// A directory below a mount on this machine, or else an absolute path in the file system
     #[arg(long, value_name = "DIR")]
     path: Option<PathBuf>,
     /// A user's name or uid

@@ -26,7 +26,7 @@ use crate::process::format_node_name;
 
 #[derive(clap::Args)]
 struct ScanArguments {
-    /// A path below a mount on this machine, or else a path in the file system
+    /// A path below a mount on this machine, or else an absolute path in the file system
     path: PathBuf,
     /// End each line with a zero byte, and not with a newline
     #[arg(long, short = '0', conflicts_with = "json")]
@@ -113,11 +113,11 @@ impl ScanArguments {
         };
         let report_progress = |progress: ScanProgress| {
             let entry_count = HumanCount(progress.entry_count);
+            progress_bar.set_message(format!("{entry_count} names, pass {}", progress.pass_number));
             progress_bar.update(|state| {
                 state.set_len(progress.queued_count);
                 state.set_pos(progress.finished_count);
             });
-            progress_bar.set_message(format!("{entry_count} names, pass {}", progress.pass_number));
         };
         let admin = AdminClient::new(transport.clone(), self.timeout);
         let resolve_and_scan = async {
