@@ -89,6 +89,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [usage](usage.md) | Usage deltas in the commit record; a project id in the inode's flags; marks for a busy tree | Exact usage for about 26 bytes a commit; no rename inside a tree fails while it becomes a project | Yes |
 | [replay-and-projects](replay-and-projects.md) | A replay derives project ids again, and compares them only for a walk | A new or removed project drops no change of a fenced node, except a directory's move across its boundary | Yes |
 | [quota-credit](quota-credit.md) | Replicate each client's quota credit, and revoke it before a refusal | Racing clients fill a limit exactly; 0.013 grants for each `churn` file | Yes |
+| [scans](scans.md) | Walk a held view in inode order for `du` and `find`; skip shared subtrees for `snapshot diff` | 219 to 1,226 times as fast as GNU `find` through a mount of 0a3338e | Yes |
 | [snapshots](snapshots.md) | A snapshot is a cut that no round crosses; dead lists of bitmaps; a reserve for its tree | A full file system keeps merging; a schedule adds no round | Yes |
 | [snapshot-mount](snapshot-mount.md) | A second, read-only FUSE file system without a session | The cluster never waits for it; `cp -a` of small files takes under half the time of a normal mount | Yes |
 | [raft-log](raft-log.md) | Own log files instead of redb | One sync per append, about 3x faster | Yes |
