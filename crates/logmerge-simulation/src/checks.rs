@@ -29,8 +29,14 @@ pub async fn assert_fsck_clean(cluster: &TestCluster) -> FsckTotals {
     report.totals
 }
 
-/// `fsck` checks no usage during a recount.
-async fn wait_for_exact_usage(cluster: &TestCluster) {
+/// Waits until `fsck` can find every replica, and check the usage, which it does not during a recount.
+pub(crate) async fn wait_until_settled(cluster: &TestCluster) {
+    let is_active = |store: &StoreStatus| store.membership == StoreMembership::Active;
+    cluster
+        .wait_for_status(|status| {
+            status.healthy && status.moving_groups == 0 && status.stores.iter().all(is_active)
+        })
+        .await;
     let version = cluster.get_upgrade_status().await.cluster_version;
     if version >= logmerge_format::Version::USAGE {
         cluster.wait_for_exact_usage().await;
@@ -75,13 +81,7 @@ pub(crate) async fn drain_large_backlog(cluster: &TestCluster) {
 /// Runs `fsck` and deletes every file. The backlog must then drain, and each store must drop every block but the
 /// root directory's. All clients must be closed or dead.
 pub async fn assert_clean_and_reclaimable(cluster: &TestCluster) {
-    let is_active = |store: &StoreStatus| store.membership == StoreMembership::Active;
-    cluster
-        .wait_for_status(|status| {
-            status.healthy && status.moving_groups == 0 && status.stores.iter().all(is_active)
-        })
-        .await;
-    wait_for_exact_usage(cluster).await;
+    wait_until_settled(cluster).await;
     assert_fsck_clean(cluster).await;
     let client = connect_client(cluster).await;
     remove_contents(&client, Path::new("/")).await.expect("remove every file");

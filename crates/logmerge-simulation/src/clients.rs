@@ -21,11 +21,12 @@ use crate::lock_workload::{COUNTER_PATH, increment_counter};
 use crate::model_workload::run_models;
 use crate::options::choose_value;
 use crate::size_workload::{SizeWorkload, WATCHED_PATH};
+use crate::snapshots::SnapshotWorkload;
 use crate::sync_workload::{SYNC_DIRECTORY, SyncWorkload};
 use crate::version_workload::VersionWorkload;
 use crate::{History, LEASE, Random, Simulation, connect_client};
 
-const WORKLOAD_DIRECTORY: &str = "/history";
+pub(crate) const WORKLOAD_DIRECTORY: &str = "/history";
 const PHASE_NANOSECONDS: NonZeroU64 = NonZeroU64::new(LEASE.as_nanos() as u64 / 3).unwrap();
 const POLLING_THREAD_COUNT: u32 = 2;
 /// The uids start at 1, since a resume by root applies to all.
@@ -50,6 +51,7 @@ struct Workload {
     sizes: Option<Arc<SizeWorkload>>,
     versions: Option<Arc<VersionWorkload>>,
     syncs: Option<Arc<SyncWorkload>>,
+    snapshots: Option<Arc<SnapshotWorkload>>,
 }
 
 impl Workload {
@@ -63,7 +65,8 @@ impl Workload {
             has_unrecorded_changes: self.increment_count.is_some()
                 || self.sizes.is_some()
                 || self.versions.is_some()
-                || self.syncs.is_some(),
+                || self.syncs.is_some()
+                || self.snapshots.is_some(),
         });
         let options = Options { name, wait_for_admission: waits_for_admission, ..Options::default() };
         FileSystem::connect(transport, options).await.expect("connect")
@@ -88,8 +91,8 @@ impl Workload {
         let poll_object = async |index| {
             self.create_thread(&client, process_id, thread_count + index).poll_until(&self.is_stopped).await;
         };
-        let [counting_client, resizing_client, syncing_client] =
-            [1000, 1001, 1004].map(|id| client.with_caller(Caller { id, uid: id }));
+        let [counting_client, resizing_client, syncing_client, series_client] =
+            [1000, 1001, 1004, 1005].map(|id| client.with_caller(Caller { id, uid: id }));
         let increments = self.increment_count.as_ref().map(|count| {
             repeat_until_stopped(&counting_client, &self.history, &self.is_stopped, || {
                 increment_counter(&counting_client, count)
@@ -106,7 +109,13 @@ impl Workload {
                 syncs.append_and_sync(&syncing_client, process_id)
             })
         });
+        let series = self.snapshots.as_ref().map(|snapshots| {
+            repeat_until_stopped(&series_client, &self.history, &self.is_stopped, || {
+                snapshots.write_series(&series_client, &name)
+            })
+        });
         futures::join!(
+            join_all(series),
             join_all(syncs),
             join_all(increments),
             join_all(resizes),
@@ -176,7 +185,12 @@ pub(crate) struct Clients<'a> {
 }
 
 impl<'a> Clients<'a> {
-    pub async fn start(simulation: &'a Simulation, load: Load, random: &mut Random) -> Self {
+    pub async fn start(
+        simulation: &'a Simulation,
+        load: Load,
+        snapshots: Option<Arc<SnapshotWorkload>>,
+        random: &mut Random,
+    ) -> Self {
         let client = connect_client(&simulation.cluster).await;
         client.create_dir(WORKLOAD_DIRECTORY).await.expect("create the workload's directory");
         client.create_dir(SYNC_DIRECTORY).await.expect("create the directory of synced files");
@@ -207,6 +221,7 @@ impl<'a> Clients<'a> {
                 sizes: options.seed.is_multiple_of(3).then(Arc::default),
                 versions: (load == Load::Readers || options.seed % 4 == 1).then(Arc::default),
                 syncs: (options.seed % 5 < 2).then(Arc::default),
+                snapshots,
             },
             client_count: history_client_count as usize + 1,
             thread_count,
@@ -220,6 +235,16 @@ impl<'a> Clients<'a> {
                 "fsck".to_owned(),
                 run_fsck_until_stopped(transport, clients.workload.is_stopped.clone()),
             );
+        }
+        if let Some(snapshots) = &clients.workload.snapshots {
+            for host in (0..random.random_range(1..=2)).map(|index| format!("admin{index}")) {
+                let transport = simulation.cluster.create_transport(&host, Role::Admin);
+                let (random, is_stopped) = (Random::from_rng(random), clients.workload.is_stopped.clone());
+                clients.start_process(
+                    host.clone(),
+                    snapshots.clone().run_administrator(transport, host, random, is_stopped),
+                );
+            }
         }
         clients
     }
@@ -294,5 +319,8 @@ impl<'a> Clients<'a> {
             syncs.check_files(&client).await;
         }
         client.close().await.expect("close");
+        if let Some(snapshots) = &self.workload.snapshots {
+            Box::pin(snapshots.check_contents(&self.simulation.cluster, self.workload.options)).await;
+        }
     }
 }

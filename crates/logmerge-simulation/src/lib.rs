@@ -18,11 +18,13 @@ mod options;
 mod progress;
 mod requests;
 mod size_workload;
+mod snapshots;
 mod space;
 mod sync_workload;
 mod version_workload;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
@@ -41,6 +43,7 @@ pub use self::fences::run_fence_seed;
 pub use self::history::History;
 use self::options::{can_fill_stores, choose_value, generate_options, generate_process_settings};
 pub use self::progress::{ClientFault, check_progress};
+use self::snapshots::SnapshotWorkload;
 
 /// The shortest lease with which every timeout has its default proportion.
 pub const LEASE: Duration = Duration::from_secs(3);
@@ -97,29 +100,39 @@ pub fn run_upgrade_seed(seed: u64) -> SeedReport {
 
 /// Like [`run_seed`], but the load is mostly the version workload, with settings that let its hand-offs use intent records.
 pub fn run_reader_seed(seed: u64) -> SeedReport {
-    run_seed_with_options(seed, Load::Readers, |options| {
-        let Settings { intent_record_limit, inline_data_limit, dirty_limit, .. } = Settings::default();
-        let lock_predictor =
-            [LockPredictorKind::default(), LockPredictorKind::None, LockPredictorKind::Random];
-        options.store_capacity = ByteSize::mib(256);
-        options.settings = Settings {
-            intent_record_limit,
-            inline_data_limit,
-            dirty_limit,
-            commit_interval: LEASE,
-            lock_predictor: lock_predictor[seed as usize % lock_predictor.len()],
-            ..options.settings.clone()
-        };
-    })
+    run_seed_with_options(seed, Load::Readers, false, configure_for_readers)
+}
+
+/// Like [`run_seed`] or, in every fourth seed, [`run_reader_seed`], while snapshots are created, read and deleted.
+pub fn run_snapshot_seed(seed: u64) -> SeedReport {
+    match seed % 4 {
+        1 => run_seed_with_options(seed, Load::Readers, true, configure_for_readers),
+        _ => run_seed_with_options(seed, Load::General, true, |_| {}),
+    }
+}
+
+fn configure_for_readers(options: &mut ClusterOptions) {
+    let Settings { intent_record_limit, inline_data_limit, dirty_limit, .. } = Settings::default();
+    let lock_predictor = [LockPredictorKind::default(), LockPredictorKind::None, LockPredictorKind::Random];
+    options.store_capacity = ByteSize::mib(256);
+    options.settings = Settings {
+        intent_record_limit,
+        inline_data_limit,
+        dirty_limit,
+        commit_interval: LEASE,
+        lock_predictor: lock_predictor[options.seed as usize % lock_predictor.len()],
+        ..options.settings.clone()
+    };
 }
 
 fn run_seed_with_settings(seed: u64, modify_settings: impl FnOnce(&mut Settings)) -> SeedReport {
-    run_seed_with_options(seed, Load::General, |options| modify_settings(&mut options.settings))
+    run_seed_with_options(seed, Load::General, false, |options| modify_settings(&mut options.settings))
 }
 
 fn run_seed_with_options(
     seed: u64,
     load: Load,
+    has_snapshots: bool,
     modify_options: impl FnOnce(&mut ClusterOptions),
 ) -> SeedReport {
     let mut random = Random::seed_from_u64(seed);
@@ -131,12 +144,18 @@ fn run_seed_with_options(
             biased;
             never = history.shortages.sample_forever(scheduler, cluster) => never,
             never = compare_states_forever(cluster) => never,
-            report = Box::pin(run_phases(simulation, seed, load, random)) => report,
+            report = Box::pin(run_phases(simulation, seed, load, has_snapshots, random)) => report,
         }
     })
 }
 
-async fn run_phases(simulation: &Simulation, seed: u64, load: Load, mut random: Random) -> SeedReport {
+async fn run_phases(
+    simulation: &Simulation,
+    seed: u64,
+    load: Load,
+    has_snapshots: bool,
+    mut random: Random,
+) -> SeedReport {
     let Simulation { scheduler, cluster, history } = simulation;
     tracing::info!(config = ?cluster.config(), "cluster started");
     let max_latency = Duration::from_millis(choose_value(&mut random, &[1, 3, 10]));
@@ -158,9 +177,14 @@ async fn run_phases(simulation: &Simulation, seed: u64, load: Load, mut random: 
         cluster.override_settings(move || generate_process_settings(&configured, &mut random));
     }
 
-    let clients = Clients::start(simulation, load, &mut random).await;
+    let snapshots = match has_snapshots {
+        true => Some(Arc::new(Box::pin(SnapshotWorkload::prepare(simulation, &mut random)).await)),
+        false => None,
+    };
+    let clients = Clients::start(simulation, load, snapshots.clone(), &mut random).await;
     let load_duration =
         LEASE * if random.random_bool(0.01) { 30 } else { choose_value(&mut random, &[1, 1, 1, 2, 2, 4]) };
+    let load_duration = load_duration + LEASE * u32::from(has_snapshots);
     let mut counts = BTreeMap::new();
     // A fault can end the wait of a stuck operation, so some seeds have none.
     let has_faults = random.random_bool(0.95) || is_upgraded;
@@ -206,6 +230,10 @@ async fn run_phases(simulation: &Simulation, seed: u64, load: Load, mut random: 
         scrub_end.await;
     }
     checks::drain_large_backlog(cluster).await;
+    if let Some(snapshots) = snapshots {
+        Box::pin(snapshots.check_deletion(cluster, &mut random)).await;
+        counts.extend(snapshots.get_counts());
+    }
     assert_clean_and_reclaimable(cluster).await;
 
     let status = cluster.get_status().await;

@@ -75,5 +75,9 @@ fn is_space_short(cluster: &TestCluster) -> bool {
         + (capacity_bytes / 16).min(2 << 20)
         + ITEM_HEADROOM_BYTES
         + state.unmerged_totals().written_bytes;
-    used_bytes + reserved_bytes + MAX_CHANGE_BYTES > capacity_bytes
+    // A merge does not free the nodes of the newest snapshot, nor those of a pending one.
+    let tree_count = state.snapshots.by_id().len().min(1) + state.snapshots.iterate_pending().count();
+    let snapshot_bytes =
+        tree_count as u64 * (state.get_main_tree_bytes() + state.unmerged_totals().stored_bytes);
+    used_bytes + reserved_bytes + snapshot_bytes + MAX_CHANGE_BYTES > capacity_bytes
 }

@@ -34,7 +34,7 @@ pub(crate) struct VersionWorkload {
 }
 
 /// Maps `ENOENT` to `None`.
-fn ignore_absence<T>(result: Result<T>) -> Result<Option<T>> {
+pub(crate) fn ignore_absence<T>(result: Result<T>) -> Result<Option<T>> {
     match result {
         Err(error) if error.is_not_found() => Ok(None),
         result => result.map(Some),

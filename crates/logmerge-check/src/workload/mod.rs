@@ -7,6 +7,7 @@ mod contents;
 mod library;
 mod posix;
 mod requests;
+mod snapshot_recorder;
 
 use std::num::NonZeroU64;
 use std::sync::Arc;
@@ -21,6 +22,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::library::LibraryBackend;
 pub use self::posix::PosixBackend;
+pub use self::snapshot_recorder::SnapshotRecorder;
 use crate::history::{Change, GroupId, Object, ObjectKind, Record, Request, Response, SLOT_COUNT, ThreadId};
 
 /// The error is an errno.
