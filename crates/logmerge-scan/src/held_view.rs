@@ -18,6 +18,8 @@ use logmerge_store::BlockClient;
 const REQUEST_TIMEOUT_LEASES: u32 = 3;
 const MAX_ATTEMPT_COUNT: u32 = 5;
 
+type Segments = Vec<(SegmentKind, SegmentState)>;
+
 #[derive(Debug, thiserror::Error)]
 pub enum HeldViewError {
     #[error(transparent)]
@@ -90,11 +92,25 @@ impl HeldView {
         }
     }
 
-    pub async fn read_segments(&self) -> Result<Vec<(SegmentKind, SegmentState)>, HeldViewError> {
-        let mut segments: Vec<(SegmentKind, SegmentState)> = Vec::new();
+    /// Returns the segments with their current blocks, and those with the blocks that only snapshots have.
+    pub async fn read_segments(&self, roots: &HeldViewRoots) -> Result<(Segments, Segments), HeldViewError> {
+        let segments =
+            self.read_pages(|first_segment_id| HeldViewRequest::ReadSegments { first_segment_id }).await?;
+        // An earlier cluster version cannot encode the request.
+        if roots.snapshots.is_empty() && !roots.is_reclaiming {
+            return Ok((segments, Vec::new()));
+        }
+        Ok((segments, self.read_pages(HeldViewRequest::ReadRetainedSegments).await?))
+    }
+
+    async fn read_pages(
+        &self,
+        create_request: fn(u64) -> HeldViewRequest,
+    ) -> Result<Segments, HeldViewError> {
+        let mut segments = Segments::new();
         loop {
             let first_segment_id = segments.last().map_or(0, |(_, segment)| segment.segment_id.0 + 1);
-            match self.send_request(HeldViewRequest::ReadSegments { first_segment_id }).await? {
+            match self.send_request(create_request(first_segment_id)).await? {
                 HeldViewResponse::Segments(page) if page.is_empty() => return Ok(segments),
                 HeldViewResponse::Segments(page) => segments.extend(page),
                 _ => return Err(HeldViewError::UnexpectedResponse),

@@ -13,6 +13,8 @@ pub struct LostMetadata {
     pub is_in_log_tree: bool,
     /// They contain every key under the node.
     pub key_ranges: Vec<KeyRange>,
+    /// The merged snapshots that have the node, and the pending ones that may.
+    pub snapshot_names: Vec<String>,
 }
 
 /// Reads all metadata. Fails if a store that may hold an unreadable node does not answer, or if no node is lost
@@ -37,7 +39,11 @@ pub async fn find_lost_metadata(transport: Transport) -> Result<Vec<LostMetadata
             }
             _ => vec![bounds.clone()],
         };
+        let snapshots = (report.snapshots.iter()).filter(|snapshot| {
+            snapshot.retained_bytes.is_none() || snapshot.unreadable_blocks.contains(&node.block.id)
+        });
         losses.push(LostMetadata {
+            snapshot_names: snapshots.map(|snapshot| snapshot.name.clone()).collect(),
             lost_node: LostNode { node, first_key: bounds.start },
             is_in_log_tree: matches!(owner, SegmentKind::Log(_)),
             key_ranges,

@@ -7,7 +7,8 @@
 //! 3. If sums differ, a second scan names the inodes behind them.
 //! 4. Parent pointers are followed to find directory cycles (`cycles`), and the sums over the inodes are compared with
 //!    the usage table (`usage`).
-//! 5. Each store lists the blocks that it holds (`replicas`).
+//! 5. The blocks of each snapshot are checked, except those that it shares with a newer tree (`snapshots`).
+//! 6. Each store lists the blocks that it holds (`replicas`).
 //!
 //! Memory grows with the ledger and the unmerged trees, as a server's does, and not with the main tree's items.
 
@@ -19,6 +20,7 @@ mod references;
 mod replicas;
 mod report;
 mod scan;
+mod snapshots;
 #[cfg(test)]
 mod tests;
 mod tree_walker;
@@ -27,11 +29,12 @@ mod usage;
 use std::num::NonZeroUsize;
 
 use logmerge_format::BlockError;
+use logmerge_rpc::messages::{HeldViewRoots, SnapshotTree};
 use logmerge_rpc::{RpcError, Transport};
 use logmerge_scan::{HeldViewError, run_on_held_view};
 
 pub use self::lost_nodes::{LostMetadata, find_lost_metadata};
-pub use self::report::{FsckReport, FsckTotals, Problem, ProblemKind};
+pub use self::report::{FsckReport, FsckTotals, Problem, ProblemKind, SnapshotReport};
 use self::scan::Checker;
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +76,10 @@ pub enum FsckError {
         "some tree nodes were unreadable, but are not lost; repeat the command when every store answers (node_count={node_count})"
     )]
     IncompleteScan { node_count: usize },
+    #[error("no such snapshot (name={0:?})")]
+    NoSuchSnapshot(String),
+    #[error("the snapshot is pending; repeat the command when it has been merged (name={0:?})")]
+    PendingSnapshot(String),
     #[error(transparent)]
     HeldView(#[from] HeldViewError),
 }
@@ -84,11 +91,42 @@ pub async fn check_cluster(
     report_progress: ProgressCallback<'_>,
 ) -> Result<FsckReport, FsckError> {
     run_on_held_view(&transport, |view, roots| async move {
-        let checker = Checker::new(roots, view.read_segments().await?, view.create_block_reader(), *options);
+        let (segments, retained_segments) = view.read_segments(&roots).await?;
+        let checker = Checker::new(roots, segments, retained_segments, view.create_block_reader(), *options);
         let totals = checker.check_trees(report_progress).await;
         if let Err(error) = replicas::check_replicas(&checker, &view.block_client, view.lease).await {
             return Ok(Err(error.into()));
         }
+        let report = checker.problems.create_report(totals);
+        if !report.is_clean() {
+            view.renew_view().await?;
+        }
+        Ok(Ok(report))
+    })
+    .await?
+}
+
+/// Checks every item of one snapshot, as [`check_cluster`] does those of the file system. It checks no leaks, usage or replicas.
+pub async fn check_snapshot(
+    transport: Transport,
+    name: &str,
+    options: &FsckOptions,
+    report_progress: ProgressCallback<'_>,
+) -> Result<FsckReport, FsckError> {
+    run_on_held_view(&transport, |view, roots| async move {
+        let Some(snapshot) = roots.snapshots.iter().find(|snapshot| snapshot.name == name) else {
+            return Ok(Err(FsckError::NoSuchSnapshot(name.to_owned())));
+        };
+        let SnapshotTree::Merged(main_root) = snapshot.tree else {
+            return Ok(Err(FsckError::PendingSnapshot(name.to_owned())));
+        };
+        let (mut segments, retained_segments) = view.read_segments(&roots).await?;
+        segments.extend(retained_segments);
+        let snapshot_roots = HeldViewRoots { main_root, ..HeldViewRoots::default() };
+        let checker =
+            Checker::new(snapshot_roots, segments, Vec::new(), view.create_block_reader(), *options);
+        snapshots::report_discarded_metadata(snapshot, &checker.problems);
+        let totals = checker.check_items(report_progress).await;
         let report = checker.problems.create_report(totals);
         if !report.is_clean() {
             view.renew_view().await?;

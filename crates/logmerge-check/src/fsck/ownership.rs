@@ -22,16 +22,46 @@ struct Segment {
     referenced: Mutex<ReferencedBlocks>,
 }
 
+impl Segment {
+    /// Returns whether this is the first reference.
+    fn mark_block(&self, block: BlockRef) -> bool {
+        let mut referenced = self.referenced.lock();
+        let is_first = referenced.block_indexes.insert(block.id.block_index);
+        referenced.length_bytes += if is_first { u64::from(block.length_bytes) } else { 0 };
+        is_first
+    }
+}
+
 pub struct BlockOwnership {
     segments: BTreeMap<SegmentId, Segment>,
 }
 
 impl BlockOwnership {
-    pub fn new(segments: Vec<(SegmentKind, SegmentState)>) -> Self {
-        let segments = segments
-            .into_iter()
-            .map(|(kind, state)| (state.segment_id, Segment { kind, state, referenced: Mutex::default() }));
-        Self { segments: segments.collect() }
+    /// A repeated segment has the blocks of each of its states.
+    pub fn new(states: Vec<(SegmentKind, SegmentState)>) -> Self {
+        let mut segments = BTreeMap::<_, Segment>::new();
+        for (kind, mut state) in states {
+            if let Some(previous) = segments.remove(&state.segment_id) {
+                state.live_blocks |= previous.state.live_blocks;
+                state.live_bytes += previous.state.live_bytes;
+            }
+            segments.insert(state.segment_id, Segment { kind, state, referenced: Mutex::default() });
+        }
+        Self { segments }
+    }
+
+    fn find_segment(&self, block_id: BlockId) -> Option<&Segment> {
+        let segment = self.segments.get(&block_id.segment_id);
+        segment.filter(|segment| segment.state.live_blocks.contains(block_id.block_index))
+    }
+
+    pub fn contains_block(&self, block: BlockRef, kind: SegmentKind) -> bool {
+        self.find_segment(block.id).is_some_and(|segment| segment.kind == kind)
+    }
+
+    /// Returns whether this is the first reference to a live block of `kind`.
+    pub fn mark_block(&self, block: BlockRef, kind: SegmentKind) -> bool {
+        self.find_segment(block.id).is_some_and(|segment| segment.kind == kind && segment.mark_block(block))
     }
 
     pub fn iterate_segments(&self) -> impl Iterator<Item = &SegmentState> {
@@ -43,9 +73,7 @@ impl BlockOwnership {
         let BlockId { segment_id, block_index } = block.id;
         let location =
             format_args!("segment_id={segment_id}, block_index={block_index}, owner={expected_kind:?}");
-        let Some(segment) =
-            self.segments.get(&segment_id).filter(|segment| segment.state.live_blocks.contains(block_index))
-        else {
+        let Some(segment) = self.find_segment(block.id) else {
             return problems.add_problem(
                 ProblemKind::DeadBlock,
                 format_args!("referenced block is not live ({location})"),
@@ -56,14 +84,27 @@ impl BlockOwnership {
                 format!("block is in another owner's segment ({location}, segment_owner={:?})", segment.kind);
             problems.add_problem(ProblemKind::WrongSegmentOwner, detail);
         }
-        let mut referenced = segment.referenced.lock();
-        if referenced.block_indexes.insert(block_index) {
-            referenced.length_bytes += u64::from(block.length_bytes);
-        } else {
+        if !segment.mark_block(block) {
             problems.add_problem(
                 ProblemKind::SharedBlock,
                 format_args!("block is referenced twice ({location})"),
             );
+        }
+    }
+
+    /// For the retained blocks. Call it after the references of every snapshot have been marked.
+    pub fn check_retained_blocks(&self, problems: &ProblemLog) {
+        for (segment_id, Segment { state, referenced, .. }) in &self.segments {
+            let referenced = referenced.lock();
+            let block_count = state.live_blocks.difference_len(&referenced.block_indexes);
+            if block_count > 0 || referenced.length_bytes != state.live_bytes {
+                let detail = format!(
+                    "retained blocks differ from those that snapshots reference (segment_id={segment_id}, \
+                     unreferenced_block_count={block_count}, expected_bytes={}, actual_bytes={})",
+                    referenced.length_bytes, state.live_bytes
+                );
+                problems.add_problem(ProblemKind::RetainedBytes, detail);
+            }
         }
     }
 

@@ -33,7 +33,8 @@ async fn check_store(
     store_id: StoreId,
     lease: Duration,
 ) {
-    let mut segments: Vec<_> = checker.ownership.iterate_segments().collect();
+    let mut segments: Vec<_> =
+        checker.ownership.iterate_segments().chain(checker.retained.iterate_segments()).collect();
     segments.retain(|segment| map.get_group(segment.segment_id).stores.contains(&store_id));
     // A block is published when two replicas have it, so the third gets some time to reconcile.
     let deadline = Instant::now() + lease;

@@ -51,6 +51,10 @@ pub enum ProblemKind {
     ChunkPastSize,
     /// The usage of a user, a group or a project is not the sum over its inodes.
     UsageMismatch,
+    /// A block of a snapshot is unreadable or not live, or the snapshot lacks discarded metadata.
+    DamagedSnapshot,
+    /// The blocks that are retained for snapshots are not those that snapshots reference.
+    RetainedBytes,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -81,9 +85,21 @@ impl std::ops::AddAssign for FsckTotals {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct SnapshotReport {
+    pub name: String,
+    /// The recount. `None` for a pending snapshot, which has no tree of its own to check.
+    pub retained_bytes: Option<u64>,
+    pub is_damaged: bool,
+    #[serde(skip)]
+    pub(super) unreadable_blocks: BTreeSet<BlockId>,
+}
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FsckReport {
     pub totals: FsckTotals,
+    /// Oldest first.
+    pub snapshots: Vec<SnapshotReport>,
     /// False before cluster version 5, during a recount, and after an `UnreadableNode`.
     pub is_usage_checked: bool,
     /// A lower bound for `LinkMismatch` and `OrphanMismatch`.
@@ -116,6 +132,12 @@ impl fmt::Display for FsckReport {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         for Problem { kind, detail } in &self.problems {
             writeln!(formatter, "{kind:?}: {detail}")?;
+        }
+        if !self.snapshots.is_empty() {
+            let pending_count =
+                self.snapshots.iter().filter(|snapshot| snapshot.retained_bytes.is_none()).count();
+            let checked_count = self.snapshots.len() - pending_count;
+            writeln!(formatter, "snapshots (checked={checked_count}, pending={pending_count})")?;
         }
         let FsckTotals { item_count, inode_count, directory_count, orphan_count, data_bytes } = self.totals;
         let problem_count: u64 = self.problem_counts.values().sum();
@@ -156,6 +178,11 @@ impl ProblemLog {
 
     pub fn add_nameless_inode(&self, inode: InodeNumber, link_count: u64) {
         self.0.lock().nameless_inodes.insert(inode, link_count);
+    }
+
+    /// Call it for the newest snapshot first.
+    pub fn add_snapshot(&self, snapshot: SnapshotReport) {
+        self.0.lock().snapshots.insert(0, snapshot);
     }
 
     pub fn record_usage_check(&self) {

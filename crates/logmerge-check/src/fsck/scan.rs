@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use logmerge_btree::NodeReader;
-use logmerge_format::{BlockReader, DataBlock, Key, KeyKind, KeyRange, NodeRef};
+use logmerge_format::{BlockError, BlockReader, BlockRef, DataBlock, Key, KeyKind, KeyRange, NodeRef};
 use logmerge_rpc::messages::{HeldViewRoots, SegmentKind, SegmentState};
 use tokio::task::JoinSet;
 
@@ -19,6 +19,7 @@ use super::namespace::NamespaceChecker;
 use super::ownership::BlockOwnership;
 use super::references::{ReferenceCounter, ReferenceSums};
 use super::report::{FsckTotals, ProblemKind, ProblemLog};
+use super::snapshots::{ScanFindings, check_snapshots};
 use super::tree_walker::TreeWalker;
 use super::usage::UsageCounter;
 use super::{FsckOptions, FsckProgress, ProgressCallback};
@@ -27,7 +28,7 @@ const NODE_CACHE_BYTES: usize = 64 << 20;
 /// More ranges balance the tasks better, but each range descends every log tree.
 const RANGES_PER_TASK: usize = 4;
 /// The reads that one task has in flight.
-const MAX_CONCURRENT_READS: usize = 32;
+pub const MAX_CONCURRENT_READS: usize = 32;
 /// The log tree leaves that one task reads ahead, divided among the trees.
 const LOG_READAHEAD_LEAF_COUNT: usize = 1024;
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -35,7 +36,11 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
 /// The state that all tasks of one check share.
 pub struct Checker {
     pub roots: HeldViewRoots,
+    /// The blocks that `roots` may reference.
     pub ownership: BlockOwnership,
+    /// The blocks that only snapshots have.
+    pub retained: BlockOwnership,
+    pub findings: ScanFindings,
     pub problems: ProblemLog,
     pub options: FsckOptions,
     /// For nodes that are read repeatedly.
@@ -58,12 +63,15 @@ impl Checker {
     pub fn new(
         roots: HeldViewRoots,
         segments: Vec<(SegmentKind, SegmentState)>,
+        retained_segments: Vec<(SegmentKind, SegmentState)>,
         blocks: Arc<dyn BlockReader>,
         options: FsckOptions,
     ) -> Arc<Self> {
         Arc::new(Self {
             roots,
             ownership: BlockOwnership::new(segments),
+            retained: BlockOwnership::new(retained_segments),
+            findings: ScanFindings::default(),
             problems: ProblemLog::default(),
             options,
             cached_reader: NodeReader::with_cache(blocks.clone(), NODE_CACHE_BYTES),
@@ -77,12 +85,41 @@ impl Checker {
         self.checked_item_count.fetch_add(item_count as u64, Relaxed);
     }
 
+    pub fn is_live(&self, block: BlockRef, kind: SegmentKind) -> bool {
+        self.ownership.contains_block(block, kind) || self.retained.contains_block(block, kind)
+    }
+
+    /// `key` is the first key under the block.
+    pub fn add_reference(&self, block: BlockRef, kind: SegmentKind, key: &[u8]) {
+        self.ownership.add_reference(block, kind, &self.problems);
+        if !self.roots.snapshots.is_empty() && !self.ownership.contains_block(block, kind) {
+            self.findings.add_suspect_key(Key::from_bytes(key));
+        }
+    }
+
+    pub async fn read_data_block(&self, key: &Key, block: &DataBlock) -> Result<(), BlockError> {
+        let contents = self.blocks.read_block(block.reference).await;
+        let result = contents.and_then(|contents| block.check_section_checksums(&contents));
+        result.inspect_err(|error| self.findings.add_read_error(block.reference.id, key, error))
+    }
+
     fn iterate_trees(&self) -> impl Iterator<Item = (SegmentKind, NodeRef)> {
         let log_trees = self.roots.log_roots.iter().map(|&(tree_id, root)| (SegmentKind::Log(tree_id), root));
         log_trees.chain(self.roots.main_root.map(|root| (SegmentKind::Merge, root)))
     }
 
+    /// Checks the items and blocks of the current trees, and the blocks of the snapshots.
     pub async fn check_trees(self: &Arc<Self>, report_progress: ProgressCallback<'_>) -> FsckTotals {
+        let totals = self.check_items(report_progress).await;
+        if !self.problems.contains_kind(ProblemKind::UnreadableNode) {
+            let tree_ids = self.roots.log_roots.iter().map(|(tree_id, _)| *tree_id).collect();
+            self.ownership.check_leaks(&tree_ids, &self.problems);
+        }
+        check_snapshots(self).await;
+        totals
+    }
+
+    pub async fn check_items(self: &Arc<Self>, report_progress: ProgressCallback<'_>) -> FsckTotals {
         let sums = Arc::new(ReferenceSums::default());
         let ScanResult { totals, has_root, cycle_finder, usage } =
             self.run_pass(1, sums.clone(), report_progress).await;
@@ -94,8 +131,6 @@ impl Checker {
             self.problems
                 .add_problem(ProblemKind::MissingRoot, "items exist, but the root directory does not");
         }
-        let tree_ids = self.roots.log_roots.iter().map(|(tree_id, _)| *tree_id).collect();
-        self.ownership.check_leaks(&tree_ids, &self.problems);
         cycle_finder.report_cycles(self).await;
         if let Some(table) = &self.roots.usage {
             usage.report_mismatches(table, &self.problems);
@@ -217,13 +252,14 @@ impl RangeScan {
                 let blocks =
                     item.value.map(|value| namespace.check_item(item.key, value, walker.is_log_tree()));
                 for block in blocks.into_iter().flatten().filter(|_| self.is_first_pass) {
-                    self.checker.ownership.add_reference(
-                        block.reference,
-                        SegmentKind::Data,
-                        &self.checker.problems,
-                    );
+                    self.checker.add_reference(block.reference, SegmentKind::Data, item.key);
                     unread_extents
                         .extend(self.checker.options.read_data.then(|| (Key::from_bytes(item.key), block)));
+                }
+            } else if !walker.is_log_tree() && !self.checker.roots.snapshots.is_empty() {
+                let key = Key::from_bytes(item.key);
+                if key.kind() == Some(KeyKind::Data) {
+                    self.checker.findings.add_suspect_key(key);
                 }
             }
             if walker.is_log_tree() && previous_sequence.replace(item.sequence) == Some(item.sequence) {
@@ -252,10 +288,9 @@ impl RangeScan {
     }
 
     async fn read_extents(&self, extents: &mut Vec<(Key, DataBlock)>) {
-        let Checker { blocks, problems, .. } = &*self.checker;
+        let problems = &self.checker.problems;
         let reads = extents.drain(..).map(|(key, extent)| async move {
-            let contents = blocks.read_block(extent.reference).await;
-            if let Err(error) = contents.and_then(|contents| extent.check_section_checksums(&contents)) {
+            if let Err(error) = self.checker.read_data_block(&key, &extent).await {
                 problems.add_problem(ProblemKind::UnreadableData, format_args!("{error} (key={key})"));
             }
         });

@@ -105,6 +105,7 @@ impl<'a> TreeWalker<'a> {
         let node = match result {
             Ok(node) => node,
             Err(error) => {
+                checker.findings.add_read_error(child.reference.block.id, &child.bounds.start, &error);
                 return checker.problems.add_unreadable_node(
                     child.reference,
                     self.owner,
@@ -137,7 +138,7 @@ impl<'a> TreeWalker<'a> {
     /// The reader has already verified the node's level, totals and internal key order.
     fn check_node(&self, BoundedNode { reference, bounds, .. }: &BoundedNode, node: &Node) {
         let problems = &self.scan.checker.problems;
-        self.scan.checker.ownership.add_reference(reference.block, self.owner, problems);
+        self.scan.checker.add_reference(reference.block, self.owner, bounds.start.as_bytes());
 
         let first_key = node.get_first_key();
         let last_key = match node {

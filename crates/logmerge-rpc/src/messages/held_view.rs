@@ -1,9 +1,9 @@
 //! Held views: the tree roots and the ledger of one moment, whose blocks the stores keep while `fsck` reads them.
 
-use logmerge_format::{FieldSince, NodeRef, TreeId};
+use logmerge_format::{FieldSince, NodeRef, TreeId, VariantSince};
 use serde::{Deserialize, Serialize};
 
-use super::{HeldViewUsage, SegmentState};
+use super::{HeldViewUsage, SegmentState, SnapshotInfo};
 
 /// What a segment holds. Its first published block decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,6 +25,9 @@ pub enum HeldViewRequest {
     ReadSegments { first_segment_id: u64 },
     /// Answered by `Done`.
     Release,
+    /// Like `ReadSegments` from this id on, but with the blocks that only snapshots have, which that omits.
+    #[serde(with = "VariantSince::<5>")]
+    ReadRetainedSegments(u64),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -43,4 +46,10 @@ pub struct HeldViewRoots {
     /// `None` while usage is being counted.
     #[serde(with = "FieldSince::<5>")]
     pub usage: Option<HeldViewUsage>,
+    /// Oldest first.
+    #[serde(with = "FieldSince::<5>")]
+    pub snapshots: Vec<SnapshotInfo>,
+    /// Blocks of deleted snapshots have yet to be freed.
+    #[serde(with = "FieldSince::<5>")]
+    pub is_reclaiming: bool,
 }

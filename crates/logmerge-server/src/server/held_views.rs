@@ -80,10 +80,16 @@ impl HeldViews {
                     entries: totals.iter().collect(),
                     has_overflowed: totals.has_overflowed(),
                 }),
+                snapshots: view.state.list_snapshots(),
+                is_reclaiming: view.state.needs_snapshot_reclaim(),
             }),
             HeldViewRequest::Renew => HeldViewResponse::Done,
             HeldViewRequest::ReadSegments { first_segment_id } => {
                 let segments = view.state.ledger.iterate_current_segments(first_segment_id..u64::MAX);
+                HeldViewResponse::Segments(segments.take(MAX_RESPONSE_SEGMENTS).collect())
+            }
+            HeldViewRequest::ReadRetainedSegments(first_segment_id) => {
+                let segments = view.state.ledger.iterate_retained_segments(first_segment_id..u64::MAX);
                 HeldViewResponse::Segments(segments.take(MAX_RESPONSE_SEGMENTS).collect())
             }
             HeldViewRequest::Release => {

@@ -105,6 +105,9 @@ async fn link_nameless_inodes(
 async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<()> {
     let report = run_fsck(admin, options).await?;
     admin.free_leaked_blocks(&report.leaked_blocks).await?;
+    for snapshot in report.snapshots.iter().filter(|snapshot| snapshot.is_damaged) {
+        print_line(format!("a snapshot stays damaged until it is deleted (name={})", snapshot.name))?;
+    }
     if report.problem_counts.contains_key(&ProblemKind::MissingRoot) {
         print_line("creating the root directory again, with mode 0755")?;
     }
@@ -141,6 +144,9 @@ fn print_loss(loss: &LostMetadata) -> anyhow::Result<()> {
     print_line(format!(
         "lost {tree} tree node (segment_id={segment_id}, block_index={block_index}, item_count={item_count})"
     ))?;
+    for name in &loss.snapshot_names {
+        print_line(format!("  snapshot {name}"))?;
+    }
     for range in &loss.key_ranges {
         print_line(format!("  keys {range:?}"))?;
         for inodes in range.list_inode_ranges() {
