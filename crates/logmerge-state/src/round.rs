@@ -295,11 +295,17 @@ fn replace_main_root(
 fn discard_nodes(state: &mut ClusterState, lost_nodes: Vec<LostNode>) {
     for lost in lost_nodes {
         let nodes = match state.ledger.get_current_block_kind(lost.node.block.id) {
-            Some(SegmentKind::Log(_)) => {
+            Some(SegmentKind::Log(tree_id)) => {
+                let cut_number =
+                    state.get_cuts().find(|cut| cut.last_tree_id >= tree_id).map(|cut| cut.cut_number);
+                state.snapshots.record_discard(cut_number.unwrap_or(u64::MAX));
                 state.round.discard_segment_end = state.ledger.get_next_segment_id();
                 &mut state.round.discarded_log_nodes
             }
-            Some(SegmentKind::Merge) => &mut state.round.discarded_main_nodes,
+            Some(SegmentKind::Merge) => {
+                state.snapshots.record_discard(0);
+                &mut state.round.discarded_main_nodes
+            }
             Some(SegmentKind::Data) | None => continue,
         };
         tracing::warn!(node = format_node(Some(lost.node)), first_key = %lost.first_key, "lost tree node discarded");

@@ -46,6 +46,7 @@ pub struct Snapshot {
     pub tree: SnapshotTree,
     /// The stored bytes of the main tree and the log trees at its creation. 0 if the previous snapshot has the same cut.
     pub input_bytes: u64,
+    pub lacks_discarded_metadata: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -77,6 +78,15 @@ impl Snapshots {
         snapshots.take_while(|(_, snapshot)| snapshot.tree == SnapshotTree::Pending)
     }
 
+    /// Records the discard of a node whose items are in every cut from `first_cut_number` on.
+    pub(crate) fn record_discard(&mut self, first_cut_number: u64) {
+        let snapshots =
+            self.iterate_pending().filter(|(_, snapshot)| snapshot.cut_number >= first_cut_number);
+        for id in Vec::from_iter(snapshots.map(|(id, _)| id)) {
+            self.by_id[&id].lacks_discarded_metadata = true;
+        }
+    }
+
     /// Returns the last cut that the next round may take, if a snapshot limits that.
     pub fn find_first_pending_cut(&self) -> Option<u64> {
         self.iterate_pending().last().map(|(_, snapshot)| snapshot.cut_number)
@@ -86,17 +96,19 @@ impl Snapshots {
 impl ClusterState {
     /// Oldest first.
     pub fn list_snapshots(&self) -> Vec<SnapshotInfo> {
-        let describe_snapshot = |(&id, Snapshot { spec, tree, .. }): (_, &Snapshot)| SnapshotInfo {
-            id,
-            name: spec.name.clone(),
-            creation_time: spec.creation_time,
-            schedule_name: spec.schedule_name.clone(),
-            tree: *tree,
-            retained_bytes: 0,
-            exclusive_bytes: 0,
-            missing_clients: spec.missing_clients.clone(),
-            missing_client_count: spec.missing_client_count,
-        };
+        let describe_snapshot =
+            |(&id, Snapshot { spec, tree, lacks_discarded_metadata, .. }): (_, &Snapshot)| SnapshotInfo {
+                id,
+                name: spec.name.clone(),
+                creation_time: spec.creation_time,
+                schedule_name: spec.schedule_name.clone(),
+                tree: *tree,
+                retained_bytes: 0,
+                exclusive_bytes: 0,
+                missing_clients: spec.missing_clients.clone(),
+                missing_client_count: spec.missing_client_count,
+                lacks_discarded_metadata: *lacks_discarded_metadata,
+            };
         let mut snapshots = Vec::from_iter(self.snapshots.by_id.iter().map(describe_snapshot));
         // The difference of each snapshot's `retained_bytes` from its predecessor's.
         let mut differences = vec![0i64; snapshots.len() + 1];
@@ -207,8 +219,13 @@ impl ClusterState {
             name = spec.name,
             cut_number,
         );
-        let snapshot =
-            Snapshot { spec: Arc::new(spec), cut_number, tree: SnapshotTree::Pending, input_bytes };
+        let snapshot = Snapshot {
+            spec: Arc::new(spec),
+            cut_number,
+            tree: SnapshotTree::Pending,
+            lacks_discarded_metadata: false,
+            input_bytes,
+        };
         self.snapshots.last_id = id;
         self.snapshots.by_id.insert(id, snapshot);
         self.ledger.retention.add_snapshot(id);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use logmerge_admin::{AdminClient, Recovery};
 use logmerge_check::fsck::{FsckOptions, check_cluster};
-use logmerge_format::StoreId;
-use logmerge_fs::{FileSystem, Options};
+use logmerge_format::{InodeNumber, SnapshotId, StoreId};
+use logmerge_fs::{FileSystem, Options, SnapshotCache};
 use logmerge_rpc::Role;
 use logmerge_rpc::messages::{ClusterStatus, ServerRequest, StoreMembership};
 use logmerge_runtime::Settings;
@@ -746,4 +746,81 @@ async fn no_operation_is_replayed_after_a_rollback() {
         assert_eq!(client.create_dir("later").await.unwrap_err().errno(), libc::EIO);
         assert_consistent(&cluster, &["kept"]).await;
     }
+}
+
+fn connect_admin(cluster: &TestCluster) -> AdminClient {
+    AdminClient::new(cluster.create_transport("admin", Role::Admin), 30 * LEASE)
+}
+
+async fn create_snapshot(cluster: &TestCluster, name: &str) -> SnapshotId {
+    let admin = connect_admin(cluster);
+    let snapshot_id = admin.create_snapshot(name).await.unwrap().id;
+    admin.wait_for_snapshot(snapshot_id).await.unwrap();
+    snapshot_id
+}
+
+/// Only the snapshot `old` has the file `removed`.
+async fn start_with_snapshot() -> TestCluster {
+    let cluster = TestCluster::start_with_options(ClusterOptions::default()).await;
+    let client = connect_client(&cluster).await;
+    commit_file(&client, "removed").await;
+    create_snapshot(&cluster, "old").await;
+    client.remove_file("removed").await.unwrap();
+    commit_file(&client, "kept").await;
+    client.close().await.unwrap();
+    cluster.merge_and_wait().await;
+    sleep(LEASE).await;
+    cluster
+}
+
+async fn assert_only_old_snapshot_exists(cluster: &TestCluster) {
+    assert_consistent(cluster, &["kept"]).await;
+    let [snapshot] = connect_admin(cluster).list_snapshots().await.unwrap().snapshots.try_into().unwrap();
+    let root = connect_admin(cluster).wait_for_snapshot(snapshot.id).await.unwrap();
+    let snapshot = SnapshotCache::new(cluster.create_client_transport()).open_snapshot(root);
+    let inode = snapshot.lookup(InodeNumber::ROOT, "removed").await.unwrap().inode;
+    assert!(snapshot.read_at(inode, 0, FILE_BYTES).await.unwrap() == create_contents("removed"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollback_keeps_an_earlier_snapshot_and_reuses_no_id_of_a_later_one() {
+    let cluster = start_with_snapshot().await;
+    cluster.stop_node(SURVIVOR).await;
+    let lost_id = create_snapshot(&cluster, "lost").await;
+    recover_from_survivor(&cluster).await;
+    assert_only_old_snapshot_exists(&cluster).await;
+    assert!(create_snapshot(&cluster, "lost").await > lost_id);
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn fsck_names_a_deleted_snapshot_that_a_rollback_brings_back_without_its_blocks() {
+    let cluster = start_with_snapshot().await;
+    cluster.stop_node(SURVIVOR).await;
+    connect_admin(&cluster).delete_snapshot("old").await.unwrap();
+    sleep(LEASE).await;
+    // A store finds a freed block again until it has overwritten it.
+    assert!(
+        (0..3).all(|store_index| cluster.corrupt_blocks(store_index, &create_contents("removed")[..100]))
+    );
+    recover_from_survivor(&cluster).await;
+    let options = FsckOptions { read_data: true, ..FsckOptions::default() };
+    let report =
+        check_cluster(cluster.create_transport("fsck", Role::Admin), &options, &|_| {}).await.unwrap();
+    assert!(report.snapshots[0].is_damaged && !report.is_clean(), "{report}");
+    connect_admin(&cluster).delete_snapshot("old").await.unwrap();
+    sleep(LEASE).await;
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn restore_of_every_disk_brings_back_a_deleted_snapshot_intact() {
+    let (cluster, nodes) = (start_with_snapshot().await, [STORES, SERVERS].concat());
+    let backup = copy_disks(&cluster, &nodes);
+    connect_admin(&cluster).delete_snapshot("old").await.unwrap();
+    create_snapshot(&cluster, "lost").await;
+    sleep(LEASE).await;
+    assert_consistent(&cluster, &["kept"]).await;
+    restart_on_disks(&cluster, &backup).await;
+    assert_only_old_snapshot_exists(&cluster).await;
 }

@@ -117,7 +117,7 @@ impl DifferenceWalk {
     async fn is_shared(&self, (child, end_key): &BoundedChild) -> bool {
         let has_suspect_key = || {
             let keys = self.checker.findings.suspect_keys.lock();
-            keys.range(&child.first_key..).next().is_some_and(|key| key < end_key)
+            keys.range(child.first_key.clone()..).next().is_some_and(|key| key < end_key)
         };
         let Some(root) = self.other_root.filter(|_| !(self.is_other_main_tree && has_suspect_key())) else {
             return false;

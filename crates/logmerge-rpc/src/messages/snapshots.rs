@@ -65,6 +65,8 @@ pub struct SnapshotInfo {
     /// The first [`MAX_NAMED_CLIENTS`] of `missing_client_count`, latest registration first.
     pub missing_clients: Vec<MissingClient>,
     pub missing_client_count: u64,
+    /// A lost tree node with some of its items was discarded while it was pending.
+    pub lacks_discarded_metadata: bool,
 }
 
 /// One snapshot in each `interval`, counted from 1970, of which the newest `keep_count` are kept.

@@ -242,6 +242,7 @@ impl Image {
         let checker = Checker::new(
             self.roots.clone(),
             self.store.segments.clone(),
+            Vec::new(),
             Arc::new(self.store.clone()),
             options,
         );

@@ -2,3 +2,4 @@ mod cluster;
 mod corruption;
 mod image;
 mod lost_nodes;
+mod snapshots;
