@@ -5,6 +5,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::{Path, PathBuf};
 
 use logmerge_check::workload::Recorder;
+use logmerge_format::InodeNumber;
 use logmerge_fs::{CHUNK_BYTES, FileSystem, Result};
 use parking_lot::Mutex;
 use rand::prelude::*;
@@ -193,6 +194,8 @@ impl SeriesWorkload {
 
     /// An error ends the series, since a fence may have dropped its last steps.
     pub async fn write_series(&self, client: &FileSystem, client_name: &str) -> Result<()> {
+        // Otherwise a sync would report the loss that has ended an earlier series.
+        client.report_earlier_losses(InodeNumber::ROOT).await.ok();
         let index = {
             let mut series = self.series.lock();
             series.push(Series { client_name: client_name.to_owned(), ..Series::default() });

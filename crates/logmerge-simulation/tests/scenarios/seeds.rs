@@ -44,6 +44,14 @@ fn first_seeds_keep_every_promise_with_readers_of_unpublished_changes() {
 }
 
 #[test]
+fn first_seeds_keep_every_snapshot_intact() {
+    let totals = run_suite("snapshots", "8");
+    for name in ["checked", "created_incomplete", "repeated_reads"] {
+        assert!(totals.contains(&format!("snapshots.{name}=")), "a count is zero (name={name}):\n{totals}");
+    }
+}
+
+#[test]
 fn lock_predictor_of_a_suite_reaches_the_clients() {
     let [learning, none, random] =
         ["general", "no-predictor", "random-predictor"].map(|suite| run_suite(suite, "1"));

@@ -19,7 +19,7 @@ use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use tokio::time::sleep;
 
 use super::corruption::assert_problem_kinds;
-use crate::fsck::ProblemKind::{DamagedSnapshot, RetainedBytes, UnreadableData};
+use crate::fsck::ProblemKind::{DamagedSnapshot, MissingReplica, RetainedBytes, UnreadableData};
 use crate::fsck::scan::Checker;
 use crate::fsck::{FsckOptions, FsckReport, LostMetadata, check_cluster, check_snapshot, find_lost_metadata};
 
@@ -172,8 +172,13 @@ impl Fixture {
         let [loss] = find_lost_metadata(self.transport.clone()).await.unwrap().try_into().unwrap();
         self.admin.discard_nodes(vec![loss.lost_node.clone()]).await.unwrap();
         self.cluster.set_merge_paused(false).await;
-        self.cluster.merge_and_wait().await;
-        self.cluster.wait_for_status(|status| status.merge.discarded_nodes == 0).await;
+        // The stores cannot finish their reconciliation while a snapshot has the lost node.
+        let cut_number = self.cluster.finalize_trees().await;
+        self.cluster
+            .wait_for_status(|status| {
+                status.merge.discarded_nodes == 0 && status.merge.retired_cut_number >= cut_number
+            })
+            .await;
         self.cluster.call_leader(ServerRequest::FenceAllClients).await;
         let leaked_blocks = self.run_check().await.leaked_blocks;
         assert!(!leaked_blocks.is_empty());
@@ -283,14 +288,14 @@ async fn lost_data_block_damages_exactly_the_snapshots_that_have_it() {
     }
     fixture.corrupt_replicas(&create_contents(7, 2)[..100]);
     let report = fixture.run_check().await;
-    assert_problem_kinds("retained", &report, &[DamagedSnapshot]);
+    assert_problem_kinds("retained", &report, &[MissingReplica, DamagedSnapshot]);
     assert_eq!(list_damaged_names(&report), ["second", "third"]);
     let report = check_snapshot(fixture.transport.clone(), "third", &READ_DATA, &|_| {}).await.unwrap();
     assert_problem_kinds("one snapshot", &report, &[UnreadableData]);
 
     fixture.corrupt_replicas(&create_contents(50, 2)[..100]);
     let report = fixture.run_check().await;
-    assert_problem_kinds("current", &report, &[UnreadableData, DamagedSnapshot]);
+    assert_problem_kinds("current", &report, &[UnreadableData, MissingReplica, DamagedSnapshot]);
     assert_eq!(list_damaged_names(&report), ["second", "third", "fourth"]);
 
     fixture.write_files([50], 3).await;
@@ -309,7 +314,7 @@ async fn node_that_only_a_snapshot_has_is_not_discarded() {
     fixture.corrupt_node(root, 0).await;
     assert!(find_lost_metadata(fixture.transport.clone()).await.unwrap().is_empty());
     let report = fixture.run_check().await;
-    assert_problem_kinds("lost", &report, &[DamagedSnapshot]);
+    assert_problem_kinds("lost", &report, &[MissingReplica, DamagedSnapshot]);
     assert!(report.leaked_blocks.is_empty());
     fixture.delete_snapshot("first").await;
     assert_problem_kinds("deleted", &fixture.run_check().await, &[]);
@@ -390,17 +395,21 @@ async fn drain_and_rebalancing_move_retained_blocks() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn compaction_keeps_retained_blocks() {
-    let fixture = Fixture::start_with_retained_files(3).await;
+async fn compaction_copies_retained_blocks() {
+    let fixture = Fixture::start(3).await;
+    fixture.write_files((0..FILE_COUNT).filter(|index| index % 4 > 0), 2).await;
+    fixture.create_snapshot("second").await;
+    fixture.write_files((0..FILE_COUNT).step_by(4), 2).await;
     let list_offsets =
-        || fixture.cluster.get_disk(NodeId::Store(0)).find_bytes("blocks", &create_contents(7, 1)).unwrap();
+        || fixture.cluster.get_disk(NodeId::Store(0)).find_bytes("blocks", &create_contents(4, 1)).unwrap();
     let old_offsets = list_offsets();
-    // The snapshot's zone has dead blocks, so a lack of free zones moves it. Each version leaves one more live file.
-    for version in 3..=u8::MAX {
-        fixture.write_files((0..FILE_COUNT).chain([FILE_COUNT + usize::from(version)]), version).await;
-        if list_offsets() != old_offsets {
-            return fixture.assert_repaired(0).await;
-        }
+    // Only a quarter of the first zone stays live, and only for `second`.
+    fixture.delete_snapshot("first").await;
+    for version in 3..8 {
+        fixture.write_files(0..FILE_COUNT, version).await;
+        fixture.create_snapshot(&format!("version-{version}")).await;
     }
-    panic!("no compaction has moved the block (offsets={old_offsets:?})");
+    sleep(Duration::from_secs(10)).await;
+    assert_ne!(list_offsets(), old_offsets);
+    assert_problem_kinds("compacted", &fixture.run_check().await, &[]);
 }
