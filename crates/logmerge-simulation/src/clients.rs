@@ -320,7 +320,7 @@ impl<'a> Clients<'a> {
         }
         client.close().await.expect("close");
         if let Some(snapshots) = &self.workload.snapshots {
-            Box::pin(snapshots.check_contents(&self.simulation.cluster, self.workload.options)).await;
+            Box::pin(snapshots.check_contents(&self.simulation.cluster)).await;
         }
     }
 }

@@ -61,7 +61,7 @@ pub trait Recorder: Send + Sync {
     fn append_record(&self, record: Record);
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct WorkloadOptions {
     pub seed: u64,
     /// About one for every three threads gives contention and keeps the check fast.

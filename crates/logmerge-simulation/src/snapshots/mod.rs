@@ -214,7 +214,7 @@ impl SnapshotWorkload {
 
     /// Checks the contents of every snapshot that was read or still exists. Call it after the workloads, and before the
     /// history's check.
-    pub async fn check_contents(&self, cluster: &TestCluster, options: WorkloadOptions) {
+    pub async fn check_contents(&self, cluster: &TestCluster) {
         let (admin, transport) = connect_admin(cluster);
         if self.has_schedule {
             admin.set_snapshot_schedule(SCHEDULE_NAME, None).await.expect("remove the schedule");
@@ -239,7 +239,12 @@ impl SnapshotWorkload {
             let backend = ImageBackend { image: Image::clone(&image), root: WORKLOAD_DIRECTORY.into() };
             let recorder = SnapshotRecorder::new(Arc::new(self.history.clone()), process_id, creation_times);
             let thread_id = ThreadId { process_id, thread_index: 0, uid: 0 };
-            let mut thread = WorkloadThread::new(Box::new(backend), Arc::new(recorder), thread_id, options);
+            let mut thread = WorkloadThread::new(
+                Box::new(backend),
+                Arc::new(recorder),
+                thread_id,
+                WorkloadOptions::default(),
+            );
             assert!(thread.read_all_objects(0, 1).await, "read of an image failed (snapshot={})", info.name);
             self.increment_count("checked");
         }

@@ -32,6 +32,11 @@ impl Harness {
             std::fs::File::open(mount_point)?.sync_all()
         });
         self.run_step("the removal", async { Ok(removal.await??) }).await?;
+        if let Some(snapshots) = self.snapshots.take() {
+            self.drain_backlog().await?;
+            self.check_file_system().await?;
+            self.run_step("the deletion of the snapshots", snapshots.delete_all_snapshots()).await?;
+        }
         self.check_space_returns().await?;
         self.check_file_system().await
     }

@@ -17,12 +17,14 @@ use rand::seq::SliceRandom;
 use rand::{RngExt, SeedableRng};
 use rustix::process::{Pid, Signal, kill_process};
 use tokio::process::{Child, Command};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::history_file::{HistoryReader, check_files, convert_to_history_time};
+use super::history_file::{HistoryReader, HistoryWriter, check_files, convert_to_history_time};
 use super::network::PacketDrop;
 use super::nodes::{MAX_NODES_PER_ROLE, NodeId, Nodes};
 use super::schedule::{Fault, FaultKind, Schedule};
+use super::snapshots::SnapshotLoad;
 use crate::commands::cluster::format_cluster;
 use crate::commands::format::ClusterSpec;
 use crate::local_cluster::{LocalCluster, NodeRole};
@@ -72,6 +74,9 @@ pub struct HarnessOptions {
     /// The most random requests per second on each mount
     #[arg(long, value_name = "COUNT", default_value_t = 200, value_parser = value_parser!(u32).range(1..))]
     rate: u32,
+    /// Also create, read and delete snapshots during the faults
+    #[arg(long = "snapshots")]
+    has_snapshots: bool,
     /// How long each step of a recovery or of the final checks may take. The return of all space gets at least 20 leases
     #[arg(long, value_name = "DURATION", default_value = "2min", value_parser = humantime::parse_duration)]
     timeout: Duration,
@@ -154,11 +159,19 @@ pub(super) struct Harness {
     pub admin: Arc<AdminClient>,
     pub random: SmallRng,
     pub packet_drops: Vec<PacketDrop>,
+    /// Keeps some snapshots after the faults.
+    pub snapshots: Option<SnapshotLoad>,
     history_paths: Vec<PathBuf>,
 }
 
 pub(super) fn print_step(text: impl std::fmt::Display) -> anyhow::Result<()> {
     print_line(format_args!("{} {text}", humantime::format_rfc3339_millis(SystemTime::now())))
+}
+
+pub(super) fn signal_child(child: &Child, signal: Signal) -> anyhow::Result<()> {
+    let process_id =
+        child.id().and_then(|id| Pid::from_raw(id as i32)).context("a child process has ended")?;
+    Ok(kill_process(process_id, signal)?)
 }
 
 impl Harness {
@@ -236,6 +249,17 @@ impl Harness {
         Ok(command.args(arguments).kill_on_drop(true).spawn()?)
     }
 
+    fn create_snapshot_load(&mut self) -> anyhow::Result<Option<SnapshotLoad>> {
+        if !self.options.has_snapshots {
+            return Ok(None);
+        }
+        let history_path = self.options.directory.join("history-of-snapshots");
+        let (history, config_path) =
+            (HistoryWriter::create(&history_path)?, self.nodes.cluster.get_config_path());
+        self.history_paths.push(history_path);
+        Ok(Some(SnapshotLoad::new(self.admin.clone(), history, config_path, &self.options.directory)?))
+    }
+
     pub async fn wait_for_workload(&mut self, mut workload: Child) -> anyhow::Result<()> {
         let status = self.run_step("the workload's end", async { Ok(workload.wait().await?) }).await?;
         ensure!(status.success(), "the workload ended with {status}");
@@ -290,6 +314,9 @@ impl Harness {
         };
         let reader = self.run_step("the workload's start", open_history).await?;
         let mut monitor = ProgressMonitor { reader, outstanding_requests: BTreeMap::new() };
+        let (stop_sender, stop_receiver) = oneshot::channel();
+        let snapshot_task =
+            self.create_snapshot_load()?.map(|load| tokio::spawn(load.run_until(stop_receiver)));
         let mut schedule =
             Schedule::new(self.options.seed, self.nodes.ids.clone(), self.options.fault_kinds.clone());
         let mut remaining_count = self.options.fault_count;
@@ -308,9 +335,11 @@ impl Harness {
             self.run_episode(faults, &mut monitor).await?;
             leader_index = self.wait_until_healthy().await?;
         }
-        let process_id =
-            workload.id().and_then(|id| Pid::from_raw(id as i32)).context("the workload has ended")?;
-        kill_process(process_id, Signal::TERM)?;
+        drop(stop_sender);
+        if let Some(task) = snapshot_task {
+            self.snapshots = Some(self.run_step("the last snapshot", async { task.await? }).await?);
+        }
+        signal_child(&workload, Signal::TERM)?;
         self.wait_for_workload(workload).await
     }
 }
@@ -338,6 +367,7 @@ pub async fn run_harness(mut options: HarnessOptions) -> anyhow::Result<()> {
         admin: Arc::new(AdminClient::new(transport.clone(), options.timeout)),
         random: SmallRng::seed_from_u64(!seed),
         packet_drops: Vec::new(),
+        snapshots: None,
         history_paths: Vec::new(),
         options,
         nodes,

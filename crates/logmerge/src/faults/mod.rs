@@ -11,5 +11,6 @@ pub mod network;
 mod nodes;
 mod progress;
 mod schedule;
+mod snapshots;
 
 pub use self::harness::{HarnessOptions, run_harness};
