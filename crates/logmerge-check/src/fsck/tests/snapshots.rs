@@ -403,11 +403,10 @@ async fn compaction_copies_retained_blocks() {
     let list_offsets =
         || fixture.cluster.get_disk(NodeId::Store(0)).find_bytes("blocks", &create_contents(4, 1)).unwrap();
     let old_offsets = list_offsets();
-    // Only a quarter of the first zone stays live, and only for `second`.
+    // Less than half of the first zone then stays live, and only for `second`.
     fixture.delete_snapshot("first").await;
     for version in 3..8 {
         fixture.write_files(0..FILE_COUNT, version).await;
-        fixture.create_snapshot(&format!("version-{version}")).await;
     }
     sleep(Duration::from_secs(10)).await;
     assert_ne!(list_offsets(), old_offsets);
