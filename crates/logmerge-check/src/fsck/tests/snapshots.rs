@@ -25,7 +25,6 @@ use crate::fsck::{FsckOptions, FsckReport, LostMetadata, check_cluster, check_sn
 
 const FILE_COUNT: usize = 120;
 const FILE_BYTES: usize = 10_000;
-const SCRUB_INTERVAL: Duration = Duration::from_secs(600);
 const READ_DATA: FsckOptions =
     FsckOptions { read_data: true, concurrency: std::num::NonZeroUsize::MIN.saturating_add(3) };
 
@@ -50,7 +49,6 @@ impl Fixture {
             log_node_size: ByteSize::kib(1),
             main_leaf_size: ByteSize::kib(1),
             main_parent_size: ByteSize::b(256),
-            scrub_interval: SCRUB_INTERVAL,
             ..Settings::default()
         };
         let options = ClusterOptions {
@@ -369,8 +367,12 @@ async fn store_with_an_empty_disk_copies_retained_blocks() {
 #[tokio::test(start_paused = true)]
 async fn scrub_replaces_a_corrupt_retained_block() {
     let fixture = Fixture::start_with_retained_files(3).await;
+    let settings =
+        Settings { scrub_interval: Duration::from_secs(5), ..fixture.cluster.config().settings.clone() };
+    fixture.cluster.override_settings(move || settings.clone());
+    fixture.cluster.restart_node(NodeId::Store(0)).await;
     assert!(fixture.cluster.corrupt_blocks(0, &create_contents(7, 1)[..100]));
-    sleep(SCRUB_INTERVAL * 2).await;
+    sleep(Duration::from_secs(15)).await;
     assert_eq!(fixture.cluster.sum_counters()["store_corrupt_blocks"], 1);
     fixture.assert_repaired(0).await;
 }
@@ -405,10 +407,13 @@ async fn compaction_copies_retained_blocks() {
     let old_offsets = list_offsets();
     // Less than half of the first zone then stays live, and only for `second`.
     fixture.delete_snapshot("first").await;
-    for version in 3..8 {
-        fixture.write_files(0..FILE_COUNT, version).await;
+    // The first file closes that zone, and the second uses up the free ones.
+    let client = fixture.connect_client().await;
+    for size_bytes in [9 << 20, 0, 17 << 20] {
+        client.write("large", vec![1; size_bytes]).await.unwrap();
+        client.commit().await.unwrap();
+        sleep(Duration::from_secs(5)).await;
     }
-    sleep(Duration::from_secs(10)).await;
     assert_ne!(list_offsets(), old_offsets);
     assert_problem_kinds("compacted", &fixture.run_check().await, &[]);
 }
