@@ -168,7 +168,14 @@ async fn run_phases(
         Box::pin(check_progress(simulation, ClientFault::ALL[seed as usize / 4 % ClientFault::ALL.len()]))
             .await;
     }
-    if can_fill_stores(cluster.config()) && cluster.config().stores.len() == 3 && seed.is_multiple_of(3) {
+    let snapshots = match has_snapshots {
+        true => Some(Arc::new(Box::pin(SnapshotWorkload::prepare(simulation, &mut random)).await)),
+        false => None,
+    };
+    if can_fill_stores(cluster.config())
+        && cluster.config().stores.len() == 3
+        && (seed.is_multiple_of(3) || has_snapshots)
+    {
         space::fill_stores(cluster, 512 << 10).await;
     }
     let is_upgraded = cluster.config().settings.max_version < Version::LATEST;
@@ -177,10 +184,6 @@ async fn run_phases(
         cluster.override_settings(move || generate_process_settings(&configured, &mut random));
     }
 
-    let snapshots = match has_snapshots {
-        true => Some(Arc::new(Box::pin(SnapshotWorkload::prepare(simulation, &mut random)).await)),
-        false => None,
-    };
     let clients = Clients::start(simulation, load, snapshots.clone(), &mut random).await;
     let load_duration =
         LEASE * if random.random_bool(0.01) { 30 } else { choose_value(&mut random, &[1, 1, 1, 2, 2, 4]) };

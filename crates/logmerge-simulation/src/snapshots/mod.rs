@@ -25,8 +25,10 @@ use logmerge_format::QuotaId;
 use logmerge_fs::{CHUNK_BYTES, FileSystem, SnapshotCache};
 use logmerge_rpc::messages::{LimitChange, SnapshotInfo, SnapshotSchedule, SnapshotTree};
 use logmerge_rpc::{Role, ServerClient, Transport};
+use logmerge_runtime::ByteSize;
 use logmerge_testkit::TestCluster;
 use parking_lot::Mutex;
+use rand::distr::{Alphanumeric, SampleString};
 use rand::prelude::*;
 use tokio::time::sleep;
 
@@ -39,6 +41,8 @@ use crate::{History, LEASE, Random, Simulation, assert_fsck_clean, connect_clien
 
 /// Of one administrator.
 const MAX_KEPT_COUNT: usize = 3;
+/// The reserve of a snapshot then exceeds what nearly full stores have free.
+const BALLAST_SYMLINK_COUNT: usize = 300;
 const SCHEDULE_NAME: &str = "scheduled";
 /// Above the ids of the client processes.
 const FIRST_READER_PROCESS_ID: u64 = 1 << 20;
@@ -68,12 +72,15 @@ fn connect_admin(cluster: &TestCluster) -> (AdminClient, Transport) {
 }
 
 impl SnapshotWorkload {
-    /// Creates a project with a quota and, in some seeds, a schedule.
+    /// Creates a project with a quota and, in some seeds, a larger main tree and a schedule.
     pub async fn prepare(Simulation { cluster, history, .. }: &Simulation, random: &mut Random) -> Self {
         let ((admin, transport), client) = (connect_admin(cluster), connect_client(cluster).await);
         let directory = client.create_dir(PROJECT_DIRECTORY).await.expect("create the project's directory");
         let project_id =
             client.create_project(&ServerClient::new(transport), directory).await.expect("create a project");
+        if cluster.config().stores[0].capacity == ByteSize::mib(40) && random.random() {
+            create_symlinks(&client, "/ballast", BALLAST_SYMLINK_COUNT).await.expect("create symlinks");
+        }
         client.close().await.expect("close");
         let limit = LimitChange {
             bytes: Some(choose_value(random, &[50_000, 300_000, 1 << 30])),
@@ -263,8 +270,11 @@ impl SnapshotWorkload {
         }
         let client = connect_client(cluster).await;
         if self.can_fill_stores {
-            let error = fill_file_system(&client).await.expect_err("the stores are small");
-            assert_eq!(error.errno(), libc::ENOSPC, "{error}");
+            let data_result = write_large_file(&client).await;
+            for result in [data_result, create_symlinks(&client, "/last-symlinks", usize::MAX).await] {
+                let error = result.expect_err("the stores are small");
+                assert_eq!(error.errno(), libc::ENOSPC, "{error}");
+            }
             self.increment_count("filled");
         }
         remove_contents(&client, Path::new("/")).await.expect("remove every file");
@@ -296,8 +306,23 @@ async fn find_snapshot(admin: &AdminClient, name: &str) -> Option<SnapshotInfo> 
     snapshots.into_iter().find(|snapshot| snapshot.name == name)
 }
 
+/// Takes space in the main tree, whatever the `inline_data_limit`.
+async fn create_symlinks(
+    client: &FileSystem,
+    directory: &str,
+    symlink_count: usize,
+) -> logmerge_fs::Result<()> {
+    let directory = client.create_dir(directory).await?;
+    for index in 0..symlink_count {
+        // Random, since nodes may be compressed.
+        let target = Alphanumeric.sample_string(&mut Random::seed_from_u64(index as u64), 4000);
+        client.symlink(directory, index.to_string(), target, None).await?;
+    }
+    Ok(())
+}
+
 /// Writes until a call fails, and at most the capacity of five small stores.
-async fn fill_file_system(client: &FileSystem) -> logmerge_fs::Result<()> {
+async fn write_large_file(client: &FileSystem) -> logmerge_fs::Result<()> {
     let file = client.create_path("/last-filler").await?;
     for _ in 0..(200 << 20) / CHUNK_BYTES {
         file.append(&[1; CHUNK_BYTES]).await?;

@@ -399,16 +399,18 @@ async fn drain_and_rebalancing_move_retained_blocks() {
 #[tokio::test(start_paused = true)]
 async fn compaction_copies_retained_blocks() {
     let fixture = Fixture::start(3).await;
-    fixture.write_files((0..FILE_COUNT).filter(|index| index % 4 > 0), 2).await;
+    let client = fixture.connect_client().await;
+    for index in (0..FILE_COUNT).filter(|index| *index != 4) {
+        client.remove_file(index.to_string()).await.unwrap();
+    }
     fixture.create_snapshot("second").await;
-    fixture.write_files((0..FILE_COUNT).step_by(4), 2).await;
+    fixture.write_files([4], 2).await;
     let list_offsets =
         || fixture.cluster.get_disk(NodeId::Store(0)).find_bytes("blocks", &create_contents(4, 1)).unwrap();
     let old_offsets = list_offsets();
-    // Less than half of the first zone then stays live, and only for `second`.
+    // The first zone is then nearly dead, and only `second` has version 1 of that file.
     fixture.delete_snapshot("first").await;
     // The first file closes that zone, and the second uses up the free ones.
-    let client = fixture.connect_client().await;
     for size_bytes in [9 << 20, 0, 17 << 20] {
         client.write("large", vec![1; size_bytes]).await.unwrap();
         client.commit().await.unwrap();
