@@ -71,6 +71,11 @@ fn connect_admin(cluster: &TestCluster) -> (AdminClient, Transport) {
     (AdminClient::new(transport.clone(), REQUEST_TIMEOUT), transport)
 }
 
+/// With the smallest window, a worker needs 100 leases for each MiB of items.
+fn can_merge_large_tree(cluster: &TestCluster) -> bool {
+    cluster.config().settings.merge_window_size > ByteSize::kib(1)
+}
+
 impl SnapshotWorkload {
     /// Creates a project with a quota and, in some seeds, a larger main tree and a schedule.
     pub async fn prepare(Simulation { cluster, history, .. }: &Simulation, random: &mut Random) -> Self {
@@ -78,8 +83,10 @@ impl SnapshotWorkload {
         let directory = client.create_dir(PROJECT_DIRECTORY).await.expect("create the project's directory");
         let project_id =
             client.create_project(&ServerClient::new(transport), directory).await.expect("create a project");
-        if cluster.config().stores[0].capacity == ByteSize::mib(40) && random.random() {
+        if cluster.config().stores[0].capacity == ByteSize::mib(40) && can_merge_large_tree(cluster) {
             create_symlinks(&client, "/ballast", BALLAST_SYMLINK_COUNT).await.expect("create symlinks");
+            client.commit().await.expect("commit");
+            cluster.merge_and_wait().await;
         }
         client.close().await.expect("close");
         let limit = LimitChange {
@@ -270,8 +277,11 @@ impl SnapshotWorkload {
         }
         let client = connect_client(cluster).await;
         if self.can_fill_stores {
-            let data_result = write_large_file(&client).await;
-            for result in [data_result, create_symlinks(&client, "/last-symlinks", usize::MAX).await] {
+            let mut results = vec![write_large_file(&client).await];
+            if can_merge_large_tree(cluster) {
+                results.push(create_symlinks(&client, "/last-symlinks", usize::MAX).await);
+            }
+            for result in results {
                 let error = result.expect_err("the stores are small");
                 assert_eq!(error.errno(), libc::ENOSPC, "{error}");
             }
