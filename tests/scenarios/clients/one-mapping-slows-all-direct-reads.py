@@ -2,6 +2,7 @@
 
 Usage: SCRIPT LOGMERGE_BINARY [--control]
 With --control the other file is open but not mapped.
+The scheduler can triple one median. The defect slowed every read, so each phase takes the lowest of several medians.
 """
 
 import mmap
@@ -11,6 +12,8 @@ import time
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.local_cluster import start_cluster
+
+SERIES_COUNT = 20
 
 
 def run_test(binary, directory, is_control):
@@ -27,11 +30,18 @@ def run_test(binary, directory, is_control):
             durations.append(time.monotonic() - start_time)
         return sorted(durations)[500] * 1e6
 
-    before = measure_median_microseconds()
+    def measure_lowest_median() -> float:
+        medians = []
+        for _ in range(SERIES_COUNT):
+            medians.append(measure_median_microseconds())
+            time.sleep(0.05)
+        return min(medians)
+
+    before = measure_lowest_median()
     if not is_control:
         mapping = mmap.mmap(other_descriptor, 4096)
         mapping.read_byte()
-    after = measure_median_microseconds()
+    after = measure_lowest_median()
     print(f"expected: a similar latency\nactual:   before={before:.1f} us, after={after:.1f} us")
     return after > 5 * before
 

@@ -4,6 +4,7 @@ Usage: SCRIPT LOGMERGE_BINARY [--control]
 With --control every chmod sets the mode that the directory already has.
 """
 
+import mmap
 import os
 import random
 import time
@@ -13,17 +14,20 @@ from fixture.isolation import run_scenario
 from fixture.local_cluster import start_small_cluster
 from fixture.processes import start_child
 
-DURATION, MAX_CALL_SECONDS = 15, 2
+# The stall needs a race, which can take over 12 s to occur. The first stall ends the run.
+DURATION, MAX_CALL_SECONDS = 60, 2
 PATHS = ["a/child", "b/child"]
+has_stalled = mmap.mmap(-1, 1)
 
 
 def measure_slow_calls(calls, deadline):
     random.seed()
     durations = []
-    while (start_time := time.monotonic()) < deadline:
+    while (start_time := time.monotonic()) < deadline and not has_stalled[0]:
         get_result(random.choice(calls))
         if (seconds := time.monotonic() - start_time) > MAX_CALL_SECONDS:
             durations.append(round(seconds, 2))
+            has_stalled[0] = 1
         time.sleep(0.0005)
     return durations
 
@@ -50,4 +54,4 @@ def run_test(binary, directory, is_control):
     return any(durations)
 
 
-run_scenario(run_test, timeout=60, uses_tmpfs=True)
+run_scenario(run_test, timeout=DURATION + 45, uses_tmpfs=True)
