@@ -190,7 +190,39 @@ None of these was seen to fail.
 
 One new check could not fail: a relative path for `quota set` was "not found" because the configuration file was. It now has its configuration.
 
-## One oracle variant was removed, without a review
+## One oracle variant was removed
 
 `names/submount-readers-delay-exchange@ext4` failed once in a whole run. The scenario allows three times the median of five idle exchanges, and on ext4 both medians print as 0.00 s. So that variant compared scheduling noise,
 and ran no logmerge code. It passed 16 of 16 repeats. It is now listed as specific to logmerge; the scenario on logmerge is unchanged.
+
+## Fifth review: snapshots, scans and the changes since 850d008a
+
+A model that wrote none of those changes read them. It built nothing, so it planted no defect.
+
+### Changed tests
+
+| Change | Verdict |
+|---|---|
+| The fault harness waits 20 leases for all space (05c3771b) | **Weaker in one test, and justified.** With the default lease it waits 200 s instead of 120. The old timeout contradicted the pause of 18 leases, and a leak still fails. A return between 12 and 20 leases now passes even if no orphan explains it |
+| Unrounded medians in `clients/one-mapping-slows-all-direct-reads` (234036e3) | As strict |
+| `creation_of_a_project_waits_for_the_replay_of_a_silent_client` moves a directory instead of writing a file | As strict. A file's replay now succeeds without the wait, so it no longer tests the wait. The unguarded case must still lose the change, and both bounds of the duration stay. `replay_is_clean_and_assigns_current_ids_…` has the files |
+| The removal of `names/submount-readers-delay-exchange@ext4` | No check of logmerge is lost. But the scenario on logmerge is `nondeterministic`, so no variant of it can now fail except in its set-up |
+| Paths of `quota`, `du` and `find` outside a mount became absolute | As strict. The refusal of a relative one has its own assertion |
+| The simulator's `is_space_short` adds the trees of snapshots | The term is 0 without snapshots. The existing suites draw the same random numbers |
+| The rename of "snapshot" (2c2ba00e) | Only names changed, in the pinned types of version 4 too |
+
+### Intermittent failures that were looked for
+
+Copies ran on four cores of a host at load averages of 50 to 170, with the binary of 850d008a for the scenarios. None failed, but four had little margin.
+
+| Scenario | Evidence | Change |
+|---|---|---|
+| `names/local-chmod-stalls-directory-renames`, an expected failure | It needs a race within 15 s. In 1 of 24 runs the first stall began after about 12.5 s | It runs until the first stall, for up to 60 s |
+| `clients/one-mapping-slows-all-direct-reads` | Two medians of 20 ms each had ratios of 0.9 to 2.9 in 30 runs, against a limit of 5 | The lowest of 20 medians in each phase: 1.2 to 1.3 in 16 runs. The limit stays. The defect slowed every read fiftyfold; the new form was not run against it |
+| `storage/last-unmount-keeps-large-removed-file` | Its 400,000 writes are bound by the CPU. It took 23 to 52 s, and its supervisor allowed 70 | The default of 290 s. No assertion involves that time |
+| `consensus/enospc-append-applies-later` | It starts rounds until 200 s, and one round can wait for 75 s, of the supervisor's 290 | 400 s |
+
+The 35 expected failures that are not marked `nondeterministic` ran 2 to 24 times each, and failed every time.
+`pages/late-watchdog-false-end-of-file` and `storage/last-unmount-keeps-large-removed-file` need work to outlast a part of a lease, so a much faster machine could pass them, which fails the run.
+
+A test with `start_paused` has virtual time, but tokio seeds its `select!` at random, so only repeats show that it is stable. Most new ones on an in-process cluster ran 8 to 25 times, and six new end-to-end tests 20 times, without a failure.

@@ -105,4 +105,4 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     return bool(applied)
 
 
-run_scenario(run_test)
+run_scenario(run_test, timeout=400)

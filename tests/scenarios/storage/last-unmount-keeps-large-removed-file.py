@@ -36,4 +36,4 @@ def run_test(binary, directory, is_control):
     return "orphans=0" not in output
 
 
-run_scenario(run_test, timeout=70, uses_tmpfs=True)
+run_scenario(run_test, uses_tmpfs=True)
