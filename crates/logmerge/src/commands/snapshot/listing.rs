@@ -12,7 +12,7 @@ pub struct SnapshotRow {
     name: String,
     /// RFC 3339, in UTC.
     creation_time: String,
-    /// `pending` until it can be read, and then `ready`.
+    /// `pending` until it can be read, and then `ready`, or `damaged` if it lacks discarded metadata.
     state: &'static str,
     schedule: Option<String>,
     retained_bytes: u64,
@@ -28,7 +28,11 @@ impl SnapshotRow {
             id: snapshot.id.0,
             name: snapshot.name.clone(),
             creation_time: humantime::format_rfc3339_seconds(creation_time).to_string(),
-            state: if snapshot.tree == SnapshotTree::Pending { "pending" } else { "ready" },
+            state: match snapshot.tree {
+                SnapshotTree::Pending => "pending",
+                SnapshotTree::Merged(_) if snapshot.lacks_discarded_metadata => "damaged",
+                SnapshotTree::Merged(_) => "ready",
+            },
             schedule: snapshot.schedule_name.clone(),
             retained_bytes: snapshot.retained_bytes,
             exclusive_bytes: snapshot.exclusive_bytes,
