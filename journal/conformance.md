@@ -51,3 +51,13 @@ Each [unsupported call](../docs/using/semantics.md#unsupported-calls) but `RENAM
 | `scripts/test-scenarios`, `scripts/test-old-kernel` | | Gone without a note, which the changelog now has |
 
 The 13 tests of `stored_cluster::`, which open clusters of formats 1 to 4 and replay their logs, passed at eee9eecb.
+
+## A fresh clone
+
+All ran in a new clone of be05b68f, on a host that had the build's dependencies. The first two reused an earlier build's target directory. `scripts/test` was not part of this check.
+
+| Command | Result |
+|---|---|
+| `scripts/demo` | Passed, with a clean `fsck` |
+| `scripts/build-package` | Installed with `dpkg` in an overlay, without systemd. `mount -t logmerge` served a file, and a snapshot of it |
+| `cargo install --locked --git file://CLONE logmerge` | Built without the repository's `.cargo/config.toml`. The README's commands ran on that binary |

@@ -1,6 +1,6 @@
 # One host, with the intent log and quotas
 
-These are all runs behind the first table of [Performance](../docs/performance.md#through-mounts), which has the commands and the hardware. None was discarded, and logmerge had no wrong answer or error.
+[A later series](one-host-final-0.4.0.md) has replaced these runs in the manual. They had its hardware and commands, with 5 s and a new cluster for each workload. None was discarded, and logmerge had no wrong answer or error.
 Each of three rounds ran release builds of 0a3338e, then MooseFS (which syncs no metadata and gives stale answers), then a16e638a. MooseFS ran under the benchmark of a16e638a.
 Steal time is in parentheses, as seconds summed over 32 cores.
 
