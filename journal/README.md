@@ -140,6 +140,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [audit-site](audit-site.md) | Try quotas, mount health, fstab and finalization from the manual | Found exact usage; a false outage with one store down, and a loss when a project is created beside a paused mount | Current |
 | [audit-snapshots](audit-snapshots.md) | Check snapshots with an independent oracle under faults, and in `fsck` by tree differences | Found no wrong snapshot; a discard damaged a pending one silently | Current |
 | [audit-intent-log](audit-intent-log.md) | Audit intent records, seals and unpublished releases through real mounts | Found no loss; after a power failure, two missing stores can stop all service | Current |
+| [audit-final](audit-final.md) | Audit snapshots, scans and replays across projects, from the manual and under faults | Found no loss and no wrong snapshot; `du` and `find` took a relative path from the root | Current |
 | [conformance](conformance.md) | Run xfstests, the manual of 0a3338e and a fresh clone | 166 pass, and 10 fail on differences from a local file system or on the host; no wrong data | Current |
 | [review-of-changed-tests](review-of-changed-tests.md) | A model checks the tests and promises that 0.4.0 changed | The replay had blinded 16 tests, and the intent log three; five known issues were missing | Current |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
