@@ -82,6 +82,8 @@ only the waits that a snapshot adds. `scripts/measure-quotas BINARY snapshots` m
 | Files/s | 2,469 | 1,867 | 1,649 | 1,555 | 1,628 | 1,532 |
 | Longest call, ms | 57 | 60 | 58 | 302 | 56 | 79 |
 
+[Performance](../docs/performance.md) has the same comparison on an idle host.
+
 ## Each rule has a test that fails without it
 
 | Removed rule | Result |
