@@ -226,3 +226,6 @@ The 35 expected failures that are not marked `nondeterministic` ran 2 to 24 time
 `pages/late-watchdog-false-end-of-file` and `storage/last-unmount-keeps-large-removed-file` need work to outlast a part of a lease, so a much faster machine could pass them, which fails the run.
 
 A test with `start_paused` has virtual time, but tokio seeds its `select!` at random, so only repeats show that it is stable. Most new ones on an in-process cluster ran 8 to 25 times, and six new end-to-end tests 20 times, without a failure.
+
+The other scenarios of `consensus`, `storage` and `faults` were read, and 11 with tight limits ran 4 to 18 times without a failure. The tightest is `consensus/mtu-black-hole-extends-wait`: 1.8 to 1.9 leases of 3 s, against a limit of 2.1.
+Most scenarios of the other areas were only searched for comparisons of durations, and no test ran in a guest.
