@@ -161,7 +161,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [six-hundred-machines](six-hundred-machines.md) | Long runs on 600 mounts | 40,500 files/s, with the leader near its limit | Record |
 | [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Record |
 | [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Record |
-| [time-at-full-size](time-at-full-size.md) | Show where the time goes on 600 mounts over 2 billion items | One table for each large change | Record |
+| [time-at-full-size](time-at-full-size.md) | Show where the time goes on up to 1,000 mounts over 2 billion items | One table for each large change | Record |
 | [rename-mutex](rename-mutex.md) | Read a new name during its lock request | Shared renames queue for a kernel mutex; half as many again each second; why records were few and the backlog 35 s old | Yes |
 | [synchronized-clients](synchronized-clients.md) | Give each client's renewals and store probes a phase | The first lookup's p99 fell from 170 to 73 ms with 600 clients and 48 stores | Yes |
 | [commit-time-at-the-leader](commit-time-at-the-leader.md) | Leave the witnesses' records unpipelined | 23 ms are Raft and the witnesses in series, and no limit of CPU time | Record |

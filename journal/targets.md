@@ -5,10 +5,10 @@
 | | Measure | Must | Measured | Result | Commit and entry |
 |---|---|---|---|---|---|
 | | **Separate machines** | | | | |
-| C1 | `churn`, sustained, on 1,000 mounts over 2 billion items, files/s | 200,000 | 95,000 | Missed | 9b0e8d22 |
-| C2 | First lookup at 40,000 files/s on 600 mounts, p50 / p99, ms | 18 / 45 | 22 / 180 | Missed | ea211b9, [runs](time-at-full-size.md) |
-| C3 | Creates a second in one directory | 40,000 | Not measured | | |
-| C4 | A mount's CPU time for each `churn` file; its RSS | 0.9 ms; 400 MiB | Not measured | | |
+| C1 | `churn`, sustained, on 1,000 mounts over 2 billion items, files/s | 200,000 | 95,000 | Missed | 9b0e8d22, [runs](time-at-full-size.md#results-9b0e8d22) |
+| C2 | First lookup at 40,000 files/s on 600 mounts, p50 / p99, ms | 18 / 45 | 49 / 382, in a short run. ea211b9 had 22 / 180, in a longer one | Missed | The same |
+| C3 | Creates a second in one directory | 40,000 | 19,700 started, and 11,300 with the time to finish them | Missed | The same |
+| C4 | A mount's CPU time for each `churn` file; its RSS | 0.9 ms; 400 MiB | 2.0 ms; 285 MiB | CPU time missed, RSS met | The same |
 | | **24 mounts on one host, against MooseFS** | | | | |
 | H1 | `private` | 10x | 8.0x, not in a steady state | Missed | 74884ad6, [runs](one-host-final-0.4.0.md#24-mounts-against-0a3338e) |
 | H2 | `churn`; `pipeline`; `shared-directory` | 6x; 5x; 4x | 2.4x; 2.5x; 1.4x | Missed | The same |
@@ -37,7 +37,7 @@
 | | **Merge and size** | | | | |
 | M1 | A worker's peak RSS | 40 MiB | 29.9 to 39.8 MiB, in one run | Met, with no margin | be05b68f, [runs](one-host-final-0.4.0.md#faults-and-merging) |
 | M2 | Cold lookups at 3,000 trees, against none | 2x | Not measured on 0.4.0. It was at most 1.8x | | 7216e00, [runs](merge-series-and-client-sweep.md) |
-| M3 | Files' worth of log merged a second by 64 workers | Twice C1 | Not measured on 0.4.0. It was 537,000 | | 1db1048 or earlier, [merge performance](../docs/merge-performance.md#draining-a-backlog) |
+| M3 | Files' worth of log merged a second by 64 workers | Twice C1 | 256,000, by the workers of 640 mounts. With 64 dedicated ones: not measured | Twice the measured C1, but not twice its target | 9b0e8d22, [runs](time-at-full-size.md#short-runs) |
 | M4 | Bytes for each empty file; after deleting 9 in 10 | 13; 28 | 12.2; 27.2 | Met | be05b68f, [runs](one-host-final-0.4.0.md#faults-and-merging) |
 | M5 | Merge bytes written for each scattered delete | 1.5 KiB | 1,020 | Met | The same |
 

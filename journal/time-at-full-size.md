@@ -186,3 +186,90 @@ for the reads and deletes that are queued behind the creates. So the rate with t
 
 The layout below the mounts stays, so that the tables compare. A mount needs 1.9 ms of CPU time for a file, so 125 four-core machines are the fewest for 1,000 mounts above 100,000 files/s.
 `populate` runs on 60 of them, and 50 are released before the faults.
+
+### Results: 9b0e8d22
+
+One run each, in the order of the columns, on machines at least 3 ms apart. No run had a wrong answer, an error, a lost host or a panic. The series took 290 core-hours.
+**The machines were selected:** of 130 client machines, the five with the most steal time in the second run (53 to 62%) ran no benchmark in the third, and ten ran none in the fourth. Their mounts stayed and merged.
+
+| | `populate` on 60 machines | 140,000 offered on 1,040 mounts; lifetimes × 0.15; 20 + 15 s | **102,000 offered on 1,000 mounts; 180 + 300 s** | 40,500 offered on 600 mounts; lifetimes × 0.15; 15 + 20 s |
+|---|---|---|---|---|
+| Threads on each mount; client machines | | 8; 130 | 8; 125 | 4; 120 |
+| Started a second; with the tail and the last commit | 2 billion items in 646 s | 119,620; 84,341 | 98,824; **94,982** | 40,127; 37,761 |
+| Limit, as counted above | One server's apply thread, 80% busy | 1,350,000, the leader's | The same: 14 times the result | The offered rate |
+| Half of the hosts, 90%, the last had finished, s | 567, 579, **646** | 38.8, 40.1, 41.1 | 483, 486, 492 | 35.4, 35.7, 36.2 |
+| First lookup p50 / p99, ms | | 106 / 468 | 74 / 893 | 49 / 382 |
+| The same with the wait for the reader's thread | | 166 / 2,072 | 116 / 2,349 | 65 / 583 |
+| `create`; rename into a shared directory; `unlink` of another node's file, p50 / p99, ms | | 1.7 / 38; 32 / 242; 105 / 482 | 1.2 / 36; 22 / 415; 62 / 923 | 0.8 / 16; 8 / 74; 45 / 419 |
+| Longest call, s | | 1.4 | 6.0 | 1.1 |
+| Clients: % computing, in the kernel, stolen, idle | 13, 5, 7, 75 | 25, 35, 14, 26 | 27, 35, 14, 24 | 15, 23, 17, 45 |
+| Shard servers: the same | 1, 3, 4, 92 | 20, 29, 9, 42 | 20, 31, 11, 38 | 13, 26, 16, 45 |
+| Stores: the same, and idle for a disk | 2, 10, 8, 79, 1 | 9, 32, 10, 43, 6 | 11, 38, 13, 32, 5 | 7, 28, 12, 48, 5 |
+| The busiest server: % busy; MB/s sent | 65; 50 | 71; 16 | 65; 20 | 62; 10 |
+| CPU µs for each file: caller, mount, shard servers, stores, servers | 19, 2, 1, 2, 4 | 684, 2,169, 161, 135, 38 | 601, 2,007, 148, 148, 36 | 811, 2,909, 265, 237, 63 |
+| ms for each file that the mounts' threads wait for a core | | 15.6 | 11.9 | 3.8 |
+| Mean wait, ms: a grant, a revocation, a commit at the leader | | 8.9, 17, 61 | 8.3, 15, 41 | 5.5, 12, 27 |
+| A caller's ms for each file: local calls; calls that need another node | | 19; 34 | 16; 31 | 8; 17 |
+| Largest RSS, MiB: mount, shard server, store, server | 58, 177, 167, 1,936 | 118, 317, 230, 1,626 | 285, 557, 295, 1,366 | 288, 620, 283, 1,234 |
+
+The second run began while the last host of `populate` was still working, and did not verify its remaining files.
+
+**The sustained run** deleted as many files as it created, and throttled no commit. Unmerged bytes alternated between about 4 and 6 GB with each round, at most 8.1; the second half had 0.98 of the first. The oldest commit was 38 s old.
+For each file it had 20 FUSE requests, 2.2 shard messages, 0.019 commits, 0.055 intent records and 0.25 name readaheads. 49 s into the warm-up the leader stepped down, since it reached a majority in 55 ms and a follower in 1.6.
+**It did not meet its offered rate.** 1.26 million files were never started, and one file in a hundred started over 140 s late. The 10 s intervals of the timed phase had 88,800 to 103,700 files/s.
+
+**The answers.**
+
+1. **95,000 files/s; the target of 200,000 is missed.** Merging keeps up, and no server or store is saturated. The client machines are the nearest limit: a file takes 3.2 ms of them, so 200,000 would need 640 cores without any steal time.
+   Even local calls wait, for a core. The kernel's [rename mutex](rename-mutex.md) is no limit at this rate: on five machines, 2% of the callers' samples were in it, and 55% waited for the mount.
+2. **Probably.** The last host of `populate` and of the second run was the same machine, with 36 and 62% steal time. It ended `populate` 55 s after the next host, although the second run shared it for most of those. The last one of the sustained run had 37%. There was no control with that machine.
+3. See [the faults](#faults-at-40000-filess).
+4. See [the short runs](#short-runs).
+
+The first lookup at 40,000 files/s is twice that of the previous series. The runs do not compare: this one had shorter lifetimes, a tenth of the warm-up, 120 machines for 150, and more steal time. A regression is not excluded.
+
+#### Faults at 40,000 files/s
+
+One run of `churn --threads 8 --rate 40500 --time-scale 0.15` for 160 s, on 600 mounts of 75 machines: 39,883 files/s with the faults. Twelve mounts on six machines ran `faults workload`. Three of those machines ran no benchmark, and took the clients' faults.
+
+| Second | Fault | Files in the worst second | Seconds below half of the rate | Longest call, s |
+|---|---|---|---|---|
+| 23 | With 3,632 trees waiting and 468 attempts running: the leader, a store, 8 workers and 16 mounts are killed. 22 of those had a task at the leader's death | 26,639 | 0 | 1.8 |
+| 55 | A machine is cut off for 16 s, while one of its mounts lists the hot directories | 39,585 | 0 | 7.1 |
+| 80 | Two stores are cut off for 14 s | 38,527 | 0 | 6.7 |
+| 103 | Two witnesses are killed for 10 s | 39,423 | 0 | 1.2 |
+| 123 | All 48 stores lose power, and are started 1 to 2 s later | 12,459 | 2 | 3.8 |
+
+Without a fault, the longest call of a second was 0.4 to 1.5 s. The cut-off mount had listed only the three hottest directories, and two of 48 stores share fewer placement groups than two of 12. So both are milder than F2 and F3.
+
+- The history had 252,151 operations and no violation at a skew bound of 10 ms; the offsets spanned 8 ms afterward. The servers logged at info level, so the checks of commit events did not run.
+- Only the 16 killed mounts and two of the cut-off ones were fenced.
+- `fsck --concurrency 32` was clean on 2,029 million items: 255 s and 285 MiB on eight cores. It did not read data blocks.
+- `du --inodes --concurrency 64 /` took 177 s and 371 MiB on another such machine. Both counted 981,443,762 inodes.
+- `snapshot create` then took 0.14 s, with nothing to merge. That command came from a later development build.
+
+**A new leader does not hurry with a backlog.** The old one had started 703 attempts within a second of the resume. Its successor started 57 a second, the pace of a routine round, and retired the trees 18 s after the resume. This was not changed.
+
+#### Short runs
+
+600 mounts on 75 machines with six threads each, while `fsck` and `du` read the whole tree.
+
+| Load | Warm-up + timed, s | Started a second; with the tail | First lookup p50 / p99, ms | Longest call, s |
+|---|---|---|---|---|
+| `shared-directory`, 41,000 offered | 8 + 15 | **19,674; 11,306** | 40 / 264 | 3.1 |
+| `churn --skewed`, 40,500 offered, lifetimes × 0.15 | 10 + 15 | 38,777; 36,386 | 33 / 442 | 2.1 |
+| `churn --observers`, the same | 10 + 15 | 39,121; 32,568 | 36 / 457 | 6.1 |
+
+In `shared-directory` a create took 46 ms, so the 3,600 threads bounded the rate. Its messages were spread over all shard servers, and every group of machines was about 60% idle. More threads were not tried.
+
+`drain` merged 3,000 trees with 927,000 files in 3.6 s, or 256,000 files/s, while 40,186 arrived. Those were the mounts' workers, and not 64 dedicated ones.
+In the sustained run the workers took 62 µs for each file, which by arithmetic is a million files/s on 64 cores.
+
+**What stands in the way of 200,000 files/s.**
+
+| Obstacle | Measurement |
+|---|---|
+| The mount's CPU time is over twice its target | 2.0 ms for each file. Its threads wait six times as long for a core |
+| The stores would be next | 49% busy without steal time at 95,000, three quarters of that in the kernel. The shard servers were at 51% |
+| Callers wait for other nodes | Two thirds of their time. A commit takes 41 ms at the leader, against 9 ms at 40,000 in the previous series |
+| The slowest machine sets the end | Above |
