@@ -198,10 +198,11 @@ The test had passed in every whole run that we made. A failure rate of 3 to 6% s
 ## `EIO` from a killed mount, again (8d6dbcb6)
 
 `writes_to_a_killed_mount_fail_with_a_connection_error@xfs` got `EIO` once, at a load average of about 160. That test passed its other 37 runs at loads of 100 to 200. **It is not fixed**, and is a known issue.
-Inferred: a thread maps its buffer at its first request, so the fault remains possible if that request is itself a large write. `fuser` has no hook before a thread's first read.
+The first guess: a thread maps its buffer at its first request, so the fault remains possible if that request is itself a large write, and `fuser` has no hook before a thread's first read.
+But 60 new mounts, each killed within 1 ms of four such writes, gave no `EIO`. The host was also short of free memory, so the kernel may have been migrating a page of the buffer. That is untested. The options below address only the first guess.
 
 | Option | Why it was not built |
 |---|---|
 | Send each thread a request after the watchdog's `fork`, which write-protects the buffers | The mount is attached by then, and those requests would make an early `umount` fail |
 | Do so before the attachment, with `MADV_DONTFORK` | The advice would outlive the buffer, and a library user's later `fork` would lack other allocations |
-| Collect the buffers' addresses before the attachment, and map them after the `fork` | The most promising. It changes the start of every mount, for an errno of a call that fails either way, and too few whole runs remained to test that |
+| Collect the buffers' addresses before the attachment, and map them after the `fork` | It changes the start of every mount, and without a reproduction nothing would show a gain |
