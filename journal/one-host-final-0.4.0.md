@@ -138,3 +138,14 @@ The loss of two witnesses cost [1 s](two-dead-stores.md) in an earlier run. The 
 | `memory`: peak RSS at 30; 300; 3,000; 10,000 inputs, MiB | 29.9; 39.8; 37.2; 39.3, which is 4 to 5 more than at 3a5a282d |
 | `mass-delete`: bytes for each file, before and after | 12.2; 27.2 |
 | `scattered-delete`: bytes written and read for each delete | 1,020; 3,392 |
+
+## Lookups with a backlog
+
+The point of 3,000 trees of `scripts/measure-merge lookups`, alternating with 0a3338e on an idle machine. Each figure is with the backlog, then without. Absent names had a ratio of at most 1.23.
+
+| Runs 1; 2; 3, ms | 183e2ffb | 0a3338e |
+|---|---|---|
+| Private directory, present name, p50 | 1.57 / 0.89; 1.71 / 0.93; 1.46 / 0.85 | 1.51 / 0.90; 1.52 / 0.86; 1.57 / 0.86 |
+| The same, p99 | 2.31 / 1.79; 2.69 / 2.16; 2.23 / 1.79 | 2.13 / 1.96; 2.26 / 1.81; 2.44 / 1.97 |
+| Shared directory, present name, p50 | 1.80 / 1.07; 2.00 / 1.12; 1.66 / 1.02 | 1.72 / 1.07; 1.73 / 1.02; 1.79 / 1.00 |
+| The same, p99 | 2.74 / 1.99; 3.02 / 2.26; 2.39 / 2.02 | 2.77 / 2.13; 2.61 / 2.16; 2.61 / 2.15 |

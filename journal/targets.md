@@ -36,7 +36,7 @@
 | F6 | A remote `stat` while its creator streams over 1 Gbit/s | 0.3 s | 0.10 to 0.15 s | Met | c0e5e89c, [drain-limit](drain-limit.md) |
 | | **Merge and size** | | | | |
 | M1 | A worker's peak RSS | 40 MiB | 29.9 to 39.8 MiB, in one run | Met, with no margin | be05b68f, [runs](one-host-final-0.4.0.md#faults-and-merging) |
-| M2 | Cold lookups at 3,000 trees, against none | 2x | Not measured on 0.4.0. It was at most 1.8x | | 7216e00, [runs](merge-series-and-client-sweep.md) |
+| M2 | Cold lookups at 3,000 trees, against none | 2x | At most 1.85x at p50, and 1.37x at p99 | Met | 183e2ffb, [runs](one-host-final-0.4.0.md#lookups-with-a-backlog) |
 | M3 | Files' worth of log merged a second by 64 workers | Twice C1 | 256,000, by the workers of 640 mounts. With 64 dedicated ones: not measured | Twice the measured C1, but not twice its target | 9b0e8d22, [runs](time-at-full-size.md#short-runs) |
 | M4 | Bytes for each empty file; after deleting 9 in 10 | 13; 28 | 12.2; 27.2 | Met | be05b68f, [runs](one-host-final-0.4.0.md#faults-and-merging) |
 | M5 | Merge bytes written for each scattered delete | 1.5 KiB | 1,020 | Met | The same |
