@@ -206,3 +206,12 @@ But 60 new mounts, each killed within 1 ms of four such writes, gave no `EIO`. T
 | Send each thread a request after the watchdog's `fork`, which write-protects the buffers | The mount is attached by then, and those requests would make an early `umount` fail |
 | Do so before the attachment, with `MADV_DONTFORK` | The advice would outlive the buffer, and a library user's later `fork` would lack other allocations |
 | Collect the buffers' addresses before the attachment, and map them after the `fork` | It changes the start of every mount, and without a reproduction nothing would show a gain |
+
+## A budget that only a slow guest met (f1e02c1b)
+
+`calls_at_depth_five_stay_within_their_request_budgets@linux-backports` counted 9.28 requests for each `mkdir` and `rmdir`, against a budget of 7. Overload was the first guess, and the opposite was true:
+the test also allows 150 requests a second for expired TTLs, and this guest was faster than usual. Three slow guests passed, with 19 requests for a file's lifecycle against a budget of 15.
+
+A trace on Linux 6.12 showed two GETATTR requests of the parent after each change, and 9 and 18 requests in all. Since 24131535, a changed directory that several threads use gets its TTL only in the second reply,
+and each row of the test runs in a new thread. That commit left the budget at one, so **it had been exceeded in every such guest since, unnoticed**. The budget is now two for each change on kernels before 7.2, which is exactly the trace.
+It is unchanged on later kernels. No test holds an older kernel to one request for a directory that only one thread uses.

@@ -18,11 +18,12 @@ const CALL_COUNT: u64 = 300;
 /// In each TTL of at least 100 ms: a LOOKUP, a GETATTR and a GETXATTR for each of five directories.
 const REFRESH_REQUESTS_PER_SECOND: f64 = 10.0 * 3.0 * 5.0;
 
-/// Kernels before 7.2 request the parent's attributes after each change of its entries.
+/// Kernels before 7.2 request the parent's attributes after each change of its entries. Several threads use that directory here,
+/// so only the second reply has a TTL.
 fn count_requests_after_a_change() -> u64 {
     let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
     let version = Vec::from_iter(release.split(['.', '-']).take(2).map(|part| part.parse::<u32>().unwrap()));
-    u64::from(version[..] < [7, 2][..])
+    if version[..] < [7, 2][..] { 2 } else { 0 }
 }
 
 fn run_file_lifecycle(path: &Path) {
