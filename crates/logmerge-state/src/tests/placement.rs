@@ -274,6 +274,33 @@ fn large_groups_leave_an_overfull_store_and_do_not_return() {
     }
 }
 
+#[test]
+fn overfull_store_sheds_evenly_growing_groups_but_none_with_only_new_data() {
+    let state = ClusterState::with_stores(&[8000; 12]);
+    let map = state.cluster_map();
+    let epochs = (map.store_addresses.keys())
+        .map(|&store_id| (store_id, PlacementProgress::from_epoch(map.epoch)))
+        .collect();
+    let group_indexes =
+        Vec::from_iter((0..256).filter(|&index| map.groups[index].stores.contains(&StoreId(0))));
+    let (mut group_sizes, mut lasting_sizes) = ([1; 256], vec![1; 256]);
+    for &index in &group_indexes {
+        (group_sizes[index], lasting_sizes[index]) = (100, 90);
+    }
+    let new_index = group_indexes[0];
+    (group_sizes[new_index], lasting_sizes[new_index]) = (300, 0);
+
+    let planner = state.create_placement_planner(0).with_lasting_sizes(lasting_sizes);
+    let changes = planner.plan_changes(&epochs, &group_sizes);
+    assert!(!changes.is_empty());
+    for change in changes {
+        assert!(
+            matches!(change, PlacementChange::StartMove { group_index, old_store: Some(StoreId(0)), .. } if group_index != new_index),
+            "change={change:?}"
+        );
+    }
+}
+
 const LARGE_CAPACITY_BYTES: u64 = 14 << 40;
 
 /// Each host has 12 stores.

@@ -129,7 +129,11 @@ impl<'a> Balancer<'a> {
         let lasting_sizes = self.planner.lasting_sizes.as_deref().unwrap_or(self.group_sizes);
         old_stores.iter().copied().filter(|&store_id| self.get_usage(store_id, 0) > max_usage).find_map(
             |old_store| {
-                let mean_bytes = self.used_bytes[&old_store] / self.planner.group_counts[&old_store];
+                let new_bytes: u64 = (self.movable_groups[&old_store].iter())
+                    .map(|&group_index| self.group_sizes[group_index] - lasting_sizes[group_index])
+                    .sum();
+                let mean_bytes =
+                    (self.used_bytes[&old_store] - new_bytes) / self.planner.group_counts[&old_store];
                 let find_target = |&group_index: &usize| {
                     let size_bytes = self.group_sizes[group_index];
                     let get_usage = |candidate: &Move| self.get_usage(candidate.new_store, size_bytes as i64);
