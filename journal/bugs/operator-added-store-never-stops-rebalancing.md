@@ -16,4 +16,4 @@ One store holds large groups that fit nowhere else, just below the threshold. Th
 | Move only if the store's usage falls by the hysteresis | Not built: the churn here is about as large as the hysteresis |
 | **Choose a group by the least size that it has had during the last lease** | Kept: 3 to 6 changes in 16 runs. New data now becomes a reason to move a group one lease later, which in 2 of those runs was after `status --wait` had returned |
 
-A reviewer (a model) then saw that those sizes were compared with the mean of the current ones, so that a store whose groups all grew evenly could shed none. The mean is now of the lasting sizes too.
+A reviewer (a model) then saw that those sizes were compared with the mean of the current ones, so that a store whose groups all grew evenly could shed none. The mean is now of the lasting sizes too. During the first lease, when nothing has lasted yet, every group then qualifies: 20 runs had 7 to 12 changes, and all ended within 28 s.
