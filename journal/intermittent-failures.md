@@ -197,15 +197,18 @@ The test had passed in every whole run that we made. A failure rate of 3 to 6% s
 
 ## `EIO` from a killed mount, again (8d6dbcb6)
 
-`writes_to_a_killed_mount_fail_with_a_connection_error@xfs` got `EIO` once, at a load average of about 160. That test passed its other 37 runs at loads of 100 to 200. **It is not fixed**, and is a known issue.
-The first guess: a thread maps its buffer at its first request, so the fault remains possible if that request is itself a large write, and `fuser` has no hook before a thread's first read.
-But 60 new mounts, each killed within 1 ms of four such writes, gave no `EIO`. The host was also short of free memory, so the kernel may have been migrating a page of the buffer. That is untested. The options below address only the first guess.
+`writes_to_a_killed_mount_fail_with_a_connection_error@xfs` got `EIO` once, at a load average of about 160, and passed its other 37 runs at such loads. We wrongly took it for a rare effect of overload, and listed it as a known issue.
+It then failed in a whole run on an otherwise idle machine, and there in a third of the runs of six copies at once. 850d008a failed too.
 
-| Option | Why it was not built |
+The first guess was that a thread's first request is a large write, since a thread mapped its buffer only after that. But 60 new mounts, each killed within 1 ms of four such writes, gave no `EIO`.
+The second was the migration of pages, whose counter did not move during failing runs. The first guess lacked its trigger, which is inferred: after the kill, the watchdog has the kernel resend the blocked writes,
+and a dying thread that has never had a request reads one. `fuser` has no hook before a thread's first read.
+
+| Option | Outcome |
 |---|---|
-| Send each thread a request after the watchdog's `fork`, which write-protects the buffers | The mount is attached by then, and those requests would make an early `umount` fail |
-| Do so before the attachment, with `MADV_DONTFORK` | The advice would outlive the buffer, and a library user's later `fork` would lack other allocations |
-| Collect the buffers' addresses before the attachment, and map them after the `fork` | It changes the start of every mount, and without a reproduction nothing would show a gain |
+| Send each thread a request after the watchdog's `fork`, which write-protects the buffers | Not built: the mount is attached by then, and those requests would make an early `umount` fail |
+| Do so before the attachment, with `MADV_DONTFORK` | Not built: the advice would outlive the buffer, and a library user's later `fork` would lack other allocations |
+| **Collect the buffers' addresses with a barrier before the attachment, and map them after the `fork`** | Kept. 0 of 84 runs failed, alternating with 20 of 60 before. An idle mount now maps 1 MiB for each of its threads. A later `fork`, as for a restarted watchdog, write-protects them again |
 
 ## A budget that only a slow guest met (f1e02c1b)
 

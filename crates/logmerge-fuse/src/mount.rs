@@ -22,7 +22,7 @@ use crate::linux::core_dumps::disable_core_dumps;
 use crate::linux::notifications::is_connected;
 use crate::linux::own_executable::filter_loader_variables;
 use crate::linux::process::check_proc_namespace;
-use crate::linux::request_buffer::REQUEST_BUFFER_BYTES;
+use crate::linux::request_buffer::{REQUEST_BUFFER_BYTES, RequestBuffer};
 use crate::options::MountOptions;
 use crate::own_mount::call_without_descriptors;
 use crate::own_mount::mount_paths::get_mount_id;
@@ -117,7 +117,8 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     let attachment = get_mount_id(&root_path).zip(Some(session.as_fd().try_clone_to_owned()?));
     let (sender, session_result) = oneshot::channel();
     std::thread::Builder::new().name("fuse-session".into()).spawn(move || sender.send(session.run()))?;
-    // No program can find the mount busy with this walk.
+    // No program can find the mount busy with these calls.
+    let request_buffers = port.threads.list_request_buffers(&port.own_mount, &root_path).await;
     port.own_mount.cache_alias_directory_at(root_path).await;
     let attached_commits = device_commits.clone();
     let attach = move || {
@@ -127,6 +128,8 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     };
     tokio::task::spawn_blocking(attach).await??;
     port.watchdog.start_process(watchdog_command).map_err(describe_watchdog_error)?;
+    // The `fork` of the watchdog has made the pages fault again.
+    request_buffers.into_iter().for_each(RequestBuffer::populate_pages);
     Ok(Mount {
         _subdirectory: subdirectory,
         _writeback_task: AbortOnDropHandle::new(tokio::spawn(

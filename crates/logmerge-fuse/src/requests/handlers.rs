@@ -21,6 +21,7 @@ use super::replies::*;
 use crate::linux::convert::{
     from_fuse_file_type, from_fuse_handle, to_attribute_changes, to_create_options, to_owner, to_posix_lock,
 };
+use crate::linux::request_buffer::RequestBuffer;
 use crate::mount_process::{PROCESS_XATTR_NAME, describe_own_process};
 use crate::own_mount::send_alias_directory;
 use crate::session::negotiate::negotiate_features;
@@ -514,7 +515,11 @@ impl Filesystem for RequestHandler {
     fn statfs(&self, request: &Request, inode: INodeNo, reply: ReplyStatfs) {
         let inode = self.to_inode(inode);
         let timeout = self.state.file_system.environment().settings.lease / 4;
-        if self.port.threads.barrier.block_thread(request.pid(), timeout) {
+        if self.port.threads.barrier.block_thread(
+            request.pid(),
+            Some(RequestBuffer::from_request(request)),
+            timeout,
+        ) {
             return reply.error(Errno::EAGAIN);
         }
         self.respond(Ordinary, request, reply, send_usage, |context| async move {
