@@ -33,7 +33,7 @@ impl Version {
     /// The file system may have snapshots.
     pub const SNAPSHOTS: Self = Self(5);
     /// The newest version that this build supports.
-    pub const LATEST: Self = Self(5);
+    pub const LATEST: Self = Self(6);
 
     /// Runs `codec`, whose gates then apply this version. Outside such a call they apply [`Self::FIRST_GATED`].
     pub fn run_codec<T>(self, codec: impl FnOnce() -> T) -> T {

@@ -1,20 +1,22 @@
-//! Compares each type that derives `Serialize` or `Deserialize` with its definition in the released version, without the fields
+//! Compares each type that derives `Serialize` or `Deserialize` with its definition in each released version, without the fields
 //! and variants that later versions have gated. postcard's encoding follows from those definitions.
 //!
 //! A rename changes no encoding, but fails too: apply it to the fixture by hand.
 
 use std::collections::BTreeSet;
+use std::fs::File;
+use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use quote::ToTokens;
 use syn::{Attribute, Fields, Item};
 
-const RELEASED_VERSION: u8 = 4;
+const RELEASED_VERSIONS: [u8; 2] = [4, 5];
 /// Those with stored or sent types.
 const CRATE_NAMES: [&str; 6] = ["format", "raft", "rpc", "server", "state", "store"];
 
-fn get_fixture_path() -> PathBuf {
-    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/types-of-version-{RELEASED_VERSION}.txt"))
+fn get_fixture_path(version: u8) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/types-of-version-{version}.txt"))
 }
 
 fn format_tokens(tokens: impl ToTokens) -> String {
@@ -25,15 +27,15 @@ fn format_attributes(attributes: &[Attribute], name: &str) -> String {
     attributes.iter().filter(|attribute| attribute.path().is_ident(name)).map(format_tokens).collect()
 }
 
-fn is_gated(attributes: &[Attribute]) -> bool {
+fn is_gated(attributes: &[Attribute], released_version: u8) -> bool {
     let text = format_attributes(attributes, "serde");
     let version =
         text.split_once("Since::<").and_then(|(_, rest)| rest.split_once('>')?.0.parse::<u8>().ok());
-    version > Some(RELEASED_VERSION)
+    version > Some(released_version)
 }
 
-fn format_fields(fields: &Fields) -> String {
-    let fields = fields.iter().filter(|field| !is_gated(&field.attrs)).filter_map(|field| {
+fn format_fields(fields: &Fields, version: u8) -> String {
+    let fields = fields.iter().filter(|field| !is_gated(&field.attrs, version)).filter_map(|field| {
         let attributes = format_attributes(&field.attrs, "serde");
         let name = field.ident.as_ref().map_or(String::new(), |name| format!("{name}: "));
         (attributes != "#[serde(skip)]").then(|| format!("{attributes}{name}{}", format_tokens(&field.ty)))
@@ -42,14 +44,15 @@ fn format_fields(fields: &Fields) -> String {
 }
 
 /// Returns `None` unless the item is a serialized type.
-fn format_type(item: &Item) -> Option<String> {
+fn format_type(item: &Item, version: u8) -> Option<String> {
     let (attributes, name, body) = match item {
-        Item::Struct(item) => (&item.attrs, &item.ident, format_fields(&item.fields)),
+        Item::Struct(item) => (&item.attrs, &item.ident, format_fields(&item.fields, version)),
         Item::Enum(item) => {
-            let variants = item.variants.iter().enumerate().filter(|(_, variant)| !is_gated(&variant.attrs));
+            let variants =
+                item.variants.iter().enumerate().filter(|(_, variant)| !is_gated(&variant.attrs, version));
             let variants = variants.map(|(index, variant)| {
                 let attributes = format_attributes(&variant.attrs, "serde");
-                format!(" {index}={attributes}{}{}", variant.ident, format_fields(&variant.fields))
+                format!(" {index}={attributes}{}{}", variant.ident, format_fields(&variant.fields, version))
             });
             (&item.attrs, &item.ident, variants.collect())
         }
@@ -70,10 +73,11 @@ fn parse_items(path: &Path) -> Vec<Item> {
 }
 
 /// Also has the type aliases that the serialized types name.
-fn list_definitions() -> BTreeSet<String> {
+fn list_definitions(version: u8) -> BTreeSet<String> {
     let crates_directory = Path::new(env!("CARGO_MANIFEST_DIR")).parent().unwrap();
     let items = CRATE_NAMES.map(|name| parse_items(&crates_directory.join(format!("logmerge-{name}/src"))));
-    let mut definitions = BTreeSet::from_iter(items.iter().flatten().filter_map(format_type));
+    let mut definitions =
+        BTreeSet::from_iter(items.iter().flatten().filter_map(|item| format_type(item, version)));
     let words =
         definitions.iter().flat_map(|text| text.split(|character: char| !character.is_alphanumeric()));
     let words = BTreeSet::from_iter(words.map(str::to_owned));
@@ -90,29 +94,33 @@ fn list_definitions() -> BTreeSet<String> {
 #[test]
 #[ignore = "writes the fixture of a new release"]
 fn generate_released_types() {
-    std::fs::write(
-        get_fixture_path(),
-        String::from_iter(list_definitions().iter().map(|text| format!("{text}\n"))),
-    )
-    .unwrap();
+    let version = *RELEASED_VERSIONS.last().unwrap();
+    let mut file = File::create_new(get_fixture_path(version)).expect("a released fixture must not change");
+    list_definitions(version).iter().for_each(|text| writeln!(file, "{text}").unwrap());
 }
 
 #[test]
 fn released_types_keep_their_encodings() {
-    let (definitions, fixture) = (list_definitions(), std::fs::read_to_string(get_fixture_path()).unwrap());
-    let changed_types = Vec::from_iter(fixture.lines().filter(|line| !definitions.contains(*line)));
-    assert!(
-        changed_types.is_empty(),
-        "these types of version {RELEASED_VERSION} have changed without a gate; see docs/internals/versions.md:\n{}",
-        changed_types.join("\n")
-    );
+    for version in RELEASED_VERSIONS {
+        let (definitions, fixture) =
+            (list_definitions(version), std::fs::read_to_string(get_fixture_path(version)).unwrap());
+        let changed_types = Vec::from_iter(fixture.lines().filter(|line| !definitions.contains(*line)));
+        assert!(
+            changed_types.is_empty(),
+            "these types of version {version} have changed without a gate; see docs/internals/versions.md:\n{}",
+            changed_types.join("\n")
+        );
+    }
 }
 
 #[test]
 fn only_a_gated_addition_keeps_a_definition() {
     let format_enum = |variants: &str| {
-        format_type(&syn::parse_str(&format!("#[derive(Serialize)] enum Message {{ {variants} }}")).unwrap())
-            .unwrap()
+        format_type(
+            &syn::parse_str(&format!("#[derive(Serialize)] enum Message {{ {variants} }}")).unwrap(),
+            4,
+        )
+        .unwrap()
     };
     for (variants, is_same) in [
         (

@@ -26,10 +26,10 @@ describe_tree() (
 "#;
 
 /// Serves the directory `snapshots` of a cluster.
-struct SnapshotMount(Child);
+pub struct SnapshotMount(Child);
 
 impl SnapshotMount {
-    fn start(cluster: &Cluster) -> Self {
+    pub fn start(cluster: &Cluster) -> Self {
         let path = cluster.get_path("snapshots");
         std::fs::create_dir_all(&path).unwrap();
         let mut command = cluster.create_command("mount --snapshots snapshots");

@@ -2,7 +2,7 @@
 //!
 //! Each `format-N` archive has a main tree, finalized trees and the active trees of killed mounts, a Raft checkpoint with later
 //! log entries, and a listing of the files. It has no credentials. That of version 2 also has ACLs, and the receipts of
-//! forwarded appends.
+//! forwarded appends. That of version 5 also has quotas, a project, a ready and a pending snapshot, and unsealed intent logs.
 //!
 //! `tests/data/record-log` writes the `small-stores` archives, in which the cut limit decides outcomes. Their `events` are
 //! the outcomes that the last serving build logged.
@@ -11,6 +11,7 @@ use rustix::process::Signal;
 use serde_json::Value;
 
 use crate::fixture::{Cluster, wait_until};
+use crate::snapshots::SnapshotMount;
 
 /// Prints every name, attribute and checksum of the current directory.
 const LIST_FILES: &str = r"export LC_ALL=C
@@ -36,7 +37,7 @@ fn list_files(cluster: &Cluster, mount_index: u32) -> String {
 fn generate_archive() {
     let cluster = Cluster::start(
         "--mounts 4 --store-capacity 128MiB --set lease=3s --set raft_log_size=2KiB --set main_leaf_size=1KiB \
-         --set main_parent_size=1KiB",
+         --set main_parent_size=1KiB --set commit_interval=1min",
     );
     let format_version = std::fs::read(cluster.get_path("store-0/data/identity")).unwrap()[8];
     let archive_path = get_archive_path(format_version);
@@ -65,6 +66,11 @@ fn generate_archive() {
     };
     append_concurrently();
     cluster.run_script("cd mnt/0; setfacl -m u:7001:r extents; setfacl -dm g:7002:rx merged/empty; sync .");
+    cluster.run_script("cd mnt/0; mkdir project; seq 9000 > project/input; chown 7001 project/input; sync .");
+    cluster.run_command("quota set --path /project --bytes 1MiB --inodes 3");
+    cluster.run_command("quota set --user 7001 --inodes 10");
+    cluster.run_command("snapshot create ready");
+    std::fs::write(cluster.get_path("listing-ready"), list_files(&cluster, 0)).unwrap();
     cluster.run_command("merge wait");
     // A merge records scattered deletes in the parents, without rewriting the leaves.
     cluster.run_script("rm mnt/0/merged/{207,283}; sync mnt/0");
@@ -76,14 +82,20 @@ fn generate_archive() {
         rm mnt/1/merged/1??; truncate -s 140000 mnt/1/extents; sync mnt/*",
     );
     cluster.run_command("merge finalize");
+    cluster.run_command("snapshot create pending --no-wait");
+    std::fs::write(cluster.get_path("listing-pending"), list_files(&cluster, 0)).unwrap();
     append_concurrently();
     cluster
         .run_script("echo active >> mnt/0/link; chmod 755 mnt/1/extents; rm mnt/1/finalized/1?; sync mnt/*");
+    // A repeated small sync writes an intent record.
+    cluster.run_script(
+        "for index in {1..9}; do echo $index >> mnt/0/project/synced; sync mnt/0/project/synced; done",
+    );
     std::fs::write(cluster.get_path("listing"), list_files(&cluster, 0)).unwrap();
     cluster.list_nodes().iter().for_each(|node| cluster.send_signal(node, Signal::KILL));
     cluster.run_command("cluster down .");
     cluster.run_script(&format!(
-        "ls server-0/data/*snapshot*; tar --sparse --numeric-owner -czf '{archive_path}' cluster.toml listing s*/data"
+        "ls server-0/data/*snapshot*; tar --sparse --numeric-owner -czf '{archive_path}' cluster.toml listing* s*/data"
     ));
 }
 
@@ -105,6 +117,30 @@ fn cluster_of_format_version_3_opens_whole_and_merges() {
 #[test]
 fn cluster_of_format_version_4_opens_whole_and_merges() {
     check_stored_cluster(4);
+}
+
+#[test]
+fn cluster_of_format_version_5_opens_whole_and_merges() {
+    let cluster = check_stored_cluster(5);
+    let metrics = String::from_iter(
+        (0..3).map(|index| cluster.get_metrics_page(&format!("server-{index}"), "/metrics")),
+    );
+    assert!(
+        metrics
+            .lines()
+            .any(|line| line.starts_with("logmerge_intent_sealed_records") && !line.ends_with(" 0")),
+        "no intent record was sealed"
+    );
+    cluster.run_script("cd mnt/0/project; [[ $(touch third 2>&1) == *'quota exceeded'* ]]");
+    let _snapshot_mount = SnapshotMount::start(&cluster);
+    // A snapshot has its own inode numbers, which are the third field.
+    let filter = "sed -E '/^[.]/ s/ ([dflp]) [0-9]+ / \\1 /'";
+    for name in ["ready", "pending"] {
+        assert_eq!(
+            cluster.run_script(&format!("cd snapshots/{name}; ({LIST_FILES}) | {filter}")),
+            cluster.run_script(&format!("{filter} listing-{name}"))
+        );
+    }
 }
 
 #[test]
@@ -242,7 +278,7 @@ fn extract_archive(archive_path: &str) -> Cluster {
     cluster
 }
 
-fn check_stored_cluster(format_version: u8) {
+fn check_stored_cluster(format_version: u8) -> Cluster {
     let cluster = extract_archive(&get_archive_path(format_version));
     cluster.run_command("cluster up . --mounts 2");
     assert!(
@@ -271,4 +307,5 @@ fn check_stored_cluster(format_version: u8) {
         let report: Value = serde_json::from_str(&cluster.run_command("fsck --read-data --json")).unwrap();
         report["is_usage_checked"] == true
     });
+    cluster
 }
