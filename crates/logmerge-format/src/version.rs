@@ -32,6 +32,8 @@ impl Version {
     pub const MASKED_LEAVES: Self = Self(5);
     /// The file system may have snapshots.
     pub const SNAPSHOTS: Self = Self(5);
+    /// A server passes on only the addresses that its own file has, and a new generation overrides those of the stores.
+    pub const CONFIRMED_ADDRESSES: Self = Self(6);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(6);
 

@@ -3,9 +3,11 @@
 //! - A node keeps an address that works, so its file may name a server by another route than the leader's does.
 //! - While the two differ and the published one has never worked, each failed connection attempt switches to the other.
 //! - An edit of the file, or a change of the published address, takes effect at once.
+//! - A voter passes on a published address only if its own file has it, since a restored copy has the original's.
 //!
 //! Voters use only their files. A leader publishes its own, so a voter that learned them could undo an operator's edit.
 
+use logmerge_format::Version;
 use logmerge_runtime::{ClusterConfig, ConfigError};
 use parking_lot::Mutex;
 
@@ -73,6 +75,20 @@ impl Transport {
         self.addresses().0.lock().servers.iter().map(|server| server.configured.clone()).collect()
     }
 
+    /// Returns those of `published` that this node's file has too. Each other one is empty, or ends the list in a cluster whose
+    /// nodes may not know that form.
+    pub fn select_confirmed_addresses(&self, published: &[String]) -> Vec<String> {
+        let allows_empty =
+            self.environment().cluster_version.get_known_version() >= Version::CONFIRMED_ADDRESSES;
+        let addresses = self.list_configured_servers().into_iter().zip(published);
+        addresses
+            .map_while(|(configured, published)| match configured == *published {
+                true => Some(configured),
+                false => allows_empty.then(String::new),
+            })
+            .collect()
+    }
+
     /// Switches to the addresses that `config` changes, and ends the connections to the previous ones. Returns whether there were any.
     pub(crate) fn set_configured_servers(&self, config: &ClusterConfig) -> Result<bool, ConfigError> {
         let addresses = self.list_configured_servers();
@@ -115,7 +131,7 @@ impl Transport {
         address: &str,
         is_current_wrong: bool,
     ) {
-        if self.addresses().0.lock().is_voter {
+        if address.is_empty() || self.addresses().0.lock().is_voter {
             return;
         }
         self.update_server(server_index, |server| {

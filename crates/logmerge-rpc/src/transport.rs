@@ -118,11 +118,11 @@ impl Transport {
     }
 
     pub fn is_configured_store_address(&self, store_index: usize, address: &str) -> bool {
-        self.0
-            .configured_store_addresses
-            .lock()
-            .get(store_index)
-            .is_some_and(|configured| configured == address)
+        self.find_configured_store_address(store_index).is_some_and(|configured| configured == address)
+    }
+
+    pub fn find_configured_store_address(&self, store_index: usize) -> Option<String> {
+        self.0.configured_store_addresses.lock().get(store_index).cloned()
     }
 
     /// Switches to the addresses of `config`, and ends the connections to other servers. Returns whether a server's has changed.

@@ -13,6 +13,7 @@ mod executor;
 mod inline_poll;
 mod lock_timeouts;
 mod metrics;
+mod resolver;
 mod settings;
 pub mod simulated;
 mod system;

@@ -189,6 +189,9 @@ pub enum Command {
     /// Output: `Done`.
     #[serde(with = "VariantSince::<5>")]
     Snapshot(SnapshotCommand),
+    /// Replaces these stores' addresses in the cluster map, each until that store registers. Output: `Done`.
+    #[serde(with = "VariantSince::<6>")]
+    OverrideStoreAddresses(Vec<(StoreId, String)>),
 }
 
 impl Command {
@@ -422,6 +425,9 @@ impl ClusterState {
             Command::LockHistory(command) => self.lock_history.apply_command(self.applied_index, command),
             Command::SetWitnessSets(sets) => self.set_witness_sets(sets)?,
             Command::SetServerAddresses(addresses) => self.server_addresses = Arc::new(addresses),
+            Command::OverrideStoreAddresses(addresses) => {
+                Arc::make_mut(&mut self.placement).override_addresses(addresses)
+            }
             Command::Usage(command) => self.apply_usage_command(command)?,
             Command::Quota(command) => self.apply_quota_command(command)?,
             Command::Snapshot(command) => self.apply_snapshot_command(command)?,
@@ -519,6 +525,10 @@ impl ClusterState {
 
     pub fn get_store_membership(&self, store_id: StoreId) -> Option<StoreMembership> {
         Some(self.placement.get_store(store_id).ok()?.membership)
+    }
+
+    pub fn find_registered_store_address(&self, store_id: StoreId) -> Option<&str> {
+        Some(&self.placement.get_store(store_id).ok()?.address)
     }
 
     /// Whether the store has moved from `address` to another one.

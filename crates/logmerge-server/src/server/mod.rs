@@ -261,16 +261,17 @@ impl Node {
     /// registers again, and starts from an empty state.
     async fn remove_shard_servers(&self, leadership: &Leadership<ClusterState>) -> Result<(), NotLeader> {
         let state = leadership.read(ClusterState::clone_without_log_index);
+        // The removals come first, so that the new shard asks none of these servers for its predecessor.
+        let server_ids = Vec::from_iter(state.shard_servers.iter_servers().map(|(server_id, _)| server_id));
+        try_join_all(server_ids.into_iter().map(|id| leadership.propose(Command::RemoveShardServer(id))))
+            .await?;
         let shards = &state.shard_map().shards;
         if shards.iter().any(|shard| shard.host.id.server_id.voter_index().is_none()) {
             let address = self.transport.server_addresses()[self.server_index as usize].clone();
             let layout = vec![(shards[0].start.clone(), HostSpec { id: self.shard_host.id, address })];
             leadership.propose(Command::SetShardLayout(layout)).await?;
         }
-        let server_ids = Vec::from_iter(state.shard_servers.iter_servers().map(|(server_id, _)| server_id));
-        try_join_all(server_ids.into_iter().map(|id| leadership.propose(Command::RemoveShardServer(id))))
-            .await
-            .map(drop)
+        Ok(())
     }
 
     async fn lead_term(
@@ -281,6 +282,7 @@ impl Node {
         let digest_logger = DigestLogger::new(&self.transport, leadership, self.server_index);
         digest_logger.resolve_dispute().await?;
         leader::initialize_map(&self.transport, leadership).await?;
+        addresses::override_inherited_store_addresses(&self.transport, leadership).await?;
         let witnesses = Arc::new(Witnesses::new(self.transport.clone(), leadership.clone()));
         *self.witnesses.write() = Arc::downgrade(&witnesses);
         let serve = async {

@@ -18,9 +18,6 @@ use super::slow_leader::measure_quorum_round_trip;
 use super::store_probe::probe_stores;
 use super::{Leader, Node};
 
-/// A store may return to a former address after this much silence, which is longer than a restart of its process.
-const FORMER_ADDRESS_DELAY_LEASES: u32 = 6;
-
 pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(), ServerError> {
     use ServerRequest::*;
     let allowed_roles: &[Role] = match request {
@@ -132,9 +129,8 @@ impl Node {
             }
             (ServerRequest::GetServerAddresses(()), _) => {
                 let state = self.replica.get_state_reader();
-                Ok(ServerResponse::ServerAddresses(
-                    state.read_async(|state| state.server_addresses().to_vec()).await,
-                ))
+                let published = state.read_async(|state| state.server_addresses().to_vec()).await;
+                Ok(ServerResponse::ServerAddresses(self.transport.select_confirmed_addresses(&published)))
             }
             (ServerRequest::Ping, _) => Ok(ServerResponse::Done),
             (ServerRequest::MeasureQuorumRoundTrip, _) => Ok(ServerResponse::QuorumRoundTrip(
@@ -190,7 +186,7 @@ impl Leader {
                 has_blocks,
                 failure_domain,
             } => {
-                self.check_store_address(store_id, &address)?;
+                self.check_store_address(store_id, &address, has_blocks).await?;
                 let store = StoreSpec { store_id, address, capacity_bytes, has_blocks, failure_domain };
                 self.node_reports.lock().remove_report(store_id.into());
                 self.propose_command(Command::RegisterStore(store)).await?;
@@ -310,9 +306,10 @@ impl Leader {
             }
             ServerRequest::ReportNode(report) => {
                 self.record_node_report(report)?;
-                let server_addresses =
-                    self.leadership.read_async(|state| state.server_addresses().to_vec()).await;
-                ServerResponse::NodeAccepted { server_addresses }
+                let published = self.leadership.read_async(|state| state.server_addresses().to_vec()).await;
+                ServerResponse::NodeAccepted {
+                    server_addresses: self.transport.select_confirmed_addresses(&published),
+                }
             }
             ServerRequest::ReportLoad((client_id, report)) => {
                 ServerResponse::LoadAccepted(self.record_load_report(client_id, *report).await?)
@@ -358,20 +355,6 @@ impl Leader {
                 unreachable!("Node::handle_request answers this request")
             }
         })
-    }
-
-    /// Keeps a replaced machine that starts again from displacing its replacement.
-    fn check_store_address(&self, store_id: StoreId, address: &str) -> Result<(), ServerError> {
-        let delay = self.lease() * FORMER_ADDRESS_DELAY_LEASES;
-        if self.get_store_silence(store_id) < delay
-            && self.leadership.read(|state| state.is_former_store_address(store_id, address))
-        {
-            return Err(ServerError::Rejected(format!(
-                "the store has moved to another address; stop this process, or stop the other one and wait for the delay \
-                 (store_id={store_id}, former_address={address}, delay={delay:?})"
-            )));
-        }
-        Ok(())
     }
 
     pub(super) async fn propose_command(&self, command: Command) -> Result<Output, ServerError> {

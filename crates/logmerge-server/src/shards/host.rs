@@ -140,7 +140,8 @@ impl ShardHost {
         }
     }
 
-    /// Calls the host `spec`, which may be this one.
+    /// Calls the host `spec`, which may be this one. A removed shard server is not called: after a restore, its address may be
+    /// of the original cluster.
     pub(super) async fn call_host(
         &self,
         spec: &HostSpec,
@@ -148,6 +149,12 @@ impl ShardHost {
     ) -> Option<ControlResponse> {
         if spec.id == self.id {
             return Some(self.handle_request(request).await);
+        }
+        let server_id = spec.id.server_id;
+        if server_id.voter_index().is_none()
+            && self.context.state.read_async(move |state| state.shard_servers().is_removed(server_id)).await
+        {
+            return None;
         }
         let transport = &self.context.transport;
         let address = spec.get_address(transport.server_addresses());

@@ -7,7 +7,7 @@ pub mod version_1;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
-use logmerge_format::StoreId;
+use logmerge_format::{FieldSince, StoreId};
 use logmerge_rpc::messages::{ClusterMap, FailureScope, PlacementGroup, REPLICA_COUNT, StoreMembership};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -59,12 +59,16 @@ pub enum PlacementChange {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct StoreRecord {
-    address: String,
+    /// At which the store last registered.
+    pub address: String,
     pub former_addresses: BTreeSet<String>,
     /// As configured, until the store has registered.
     capacity_bytes: u64,
     pub membership: StoreMembership,
     failure_domain: Option<String>,
+    /// Stands for `address` in the cluster map until the store registers again. Empty if no address is known.
+    #[serde(with = "FieldSince::<6>")]
+    address_override: Option<String>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -177,6 +181,15 @@ impl Placement {
         Ok(())
     }
 
+    /// Changes where nodes connect to these stores. Their failure domains, and so the placement of their groups, stay.
+    pub fn override_addresses(&mut self, addresses: Vec<(StoreId, String)>) {
+        for (store_id, address) in addresses {
+            self.stores.entry(store_id).and_modify(|store| store.address_override = Some(address));
+        }
+        self.map.epoch += 1;
+        self.update_derived_fields();
+    }
+
     /// Follows maps below `epoch` that a recovery has lost. They may have moved any group to any store.
     pub fn supersede_lost_maps(&mut self, epoch: u64) {
         self.map.epoch = epoch.max(self.map.epoch + 1);
@@ -267,6 +280,7 @@ impl Placement {
     fn set_store(&mut self, StoreSpec { store_id, address, capacity_bytes, failure_domain, .. }: StoreSpec) {
         let record = self.stores.entry(store_id).or_default();
         (record.capacity_bytes, record.failure_domain) = (capacity_bytes, failure_domain);
+        record.address_override = None;
         let previous_address = std::mem::replace(&mut record.address, address);
         record.former_addresses.insert(previous_address);
         record.former_addresses.retain(|address| !address.is_empty() && *address != record.address);
@@ -315,8 +329,11 @@ impl Placement {
 
     fn update_derived_fields(&mut self) {
         let members = self.stores.iter().filter(|(_, store)| store.membership != StoreMembership::Removed);
-        self.map.store_addresses =
-            members.map(|(&store_id, store)| (store_id, store.address.clone())).collect();
+        self.map.store_addresses = members
+            .map(|(&store_id, store)| {
+                (store_id, store.address_override.as_ref().unwrap_or(&store.address).clone())
+            })
+            .collect();
         self.capacity_bytes = self.compute_capacity_bytes(compute_margin_percent);
         let domains = FailureDomains::new(self);
         let candidates = domains.select_representatives(&self.list_active_stores());

@@ -30,7 +30,7 @@ struct StoreRecord {
 
 impl From<StoreRecord> for super::StoreRecord {
     fn from(StoreRecord { address, former_addresses, capacity_bytes, membership }: StoreRecord) -> Self {
-        Self { address, former_addresses, capacity_bytes, membership, failure_domain: None }
+        Self { address, former_addresses, capacity_bytes, membership, ..Self::default() }
     }
 }
 

@@ -280,7 +280,8 @@ fn extract_archive(archive_path: &str) -> Cluster {
 
 fn check_stored_cluster(format_version: u8) -> Cluster {
     let cluster = extract_archive(&get_archive_path(format_version));
-    cluster.run_command("cluster up . --mounts 2");
+    let mut command = cluster.create_command("cluster up . --mounts 2");
+    assert!(command.env("LOGMERGE_METRICS_ADDRESS", "127.0.0.1:0").status().unwrap().success());
     assert!(
         cluster.get_status_number("backlog.trees") >= 2 && cluster.get_status_number("main_tree.height") >= 2
     );
