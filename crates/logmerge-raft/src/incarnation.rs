@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use futures::future::join_all;
 use logmerge_rpc::messages::WitnessRecord;
@@ -19,7 +20,9 @@ use crate::network::{Connection, RaftClientFactory};
 use crate::recovery::LogSummary;
 use crate::replica::Shared;
 use crate::restart_rule::{Activation, Phase};
-use crate::storage::{CheckpointStore, LogStore, Storage, discard_files};
+use crate::storage::{
+    CheckpointStore, DataDirectory, LogStore, Storage, discard_files, remove_earlier_discarded_files,
+};
 use crate::task_scope::TaskScope;
 use crate::types::{LogId, Raft, RaftId, Report, to_position};
 use crate::{StateMachine, leader, upgrade};
@@ -63,6 +66,9 @@ pub(crate) struct Incarnation<S: StateMachine> {
     /// The answer to probes while the incarnation is waiting.
     initial_report: Report,
     initial_log: LogSummary,
+    /// The disk is damaged, and no leader or majority of the stores has answered. A formation could then not be compared
+    /// with the witnesses, and would discard entries that may become readable again.
+    awaits_witnesses: AtomicBool,
     stop_reason: SetOnce<StopReason>,
     lifecycle: Mutex<Lifecycle<S>>,
     /// Signaled when another server's incarnation is heard from for the first time.
@@ -78,6 +84,13 @@ impl<S: StateMachine> Incarnation<S> {
         let id = RaftId { server_index: shared.identity.server_index, nonce: random.generate_u64() };
         let (generation, last_entry) = (storage.generation, storage.log.get_last_log_id());
         tracing::info!(%id, generation, last_index = last_entry.index(), "waiting for a leader or for all servers");
+        if let Some(error) = &storage.damage {
+            tracing::warn!(
+                %error,
+                "the data directory is damaged; reading it again until a leader or over half of the stores answer, and \
+                 another log can replace it"
+            );
+        }
         let (activation_sender, activation_receiver) = oneshot::channel();
         let incarnation = Arc::new(Self {
             id,
@@ -91,6 +104,7 @@ impl<S: StateMachine> Incarnation<S> {
                 has_served_state: upgrade::has_served_state(&storage, id.server_index),
             },
             initial_log: LogSummary::new(&storage.applied, &storage.log),
+            awaits_witnesses: storage.damage.is_some().into(),
             stop_reason: SetOnce::new(),
             lifecycle: Mutex::new(Lifecycle::Waiting(activation_sender)),
             new_peer: Notify::new(),
@@ -131,6 +145,7 @@ impl<S: StateMachine> Incarnation<S> {
         storage: Storage<S>,
         activation_receiver: oneshot::Receiver<ActivationRequest>,
     ) -> io::Result<()> {
+        let damaged_directory = storage.damage.is_some().then(|| storage.checkpoints.directory.clone());
         let node = tokio::select! {
             biased;
             Ok((activation, log_nonce, confirmation)) = activation_receiver => {
@@ -153,6 +168,7 @@ impl<S: StateMachine> Incarnation<S> {
                 node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
                 node
             }
+            () = self.wait_until_readable(damaged_directory) => return Ok(()),
         };
         tokio::select! {
             biased;
@@ -160,8 +176,45 @@ impl<S: StateMachine> Incarnation<S> {
             never = leader::run_terms(&self.shared, &node.raft) => match never {},
             never = leader::monitor_commit_progress(&self.shared, &node) => match never {},
             never = self.compact_log(&node) => match never {},
+            never = self.remove_discarded_files(&node) => match never {},
             () = self.monitor_servers(&node) => Ok(()),
         }
+    }
+
+    /// Returns once `damaged_directory` is intact, or has more entries than this incarnation has reported.
+    async fn wait_until_readable(&self, damaged_directory: Option<DataDirectory>) {
+        let Some(directory) = damaged_directory else { return std::future::pending().await };
+        let (identity, environment) = (self.shared.identity, self.shared.peers.transport.environment());
+        let (log_size_bytes, max_version) =
+            (environment.settings.raft_log_size.as_u64(), environment.cluster_version.max_version());
+        let last_entry = self.initial_report.last_entry;
+        let is_readable = move |directory| {
+            Storage::<S>::read(directory, identity, log_size_bytes, max_version)
+                .is_ok_and(|storage| storage.damage.is_none() || storage.log.get_last_log_id() > last_entry)
+        };
+        loop {
+            sleep(self.shared.peers.timeouts.election).await;
+            if directory.run_blocking(is_readable).await {
+                return tracing::info!("the data directory is readable again; taking a new Raft id");
+            }
+        }
+    }
+
+    /// Bounds the space of discarded files, once this server has applied an entry of a verified generation that makes it a voter.
+    async fn remove_discarded_files(&self, node: &RaftNode<S>) -> std::convert::Infallible {
+        let has_verified_log = || {
+            let applied = self.shared.applied.read();
+            !applied.generations.needs_verification
+                && applied.meta.last_membership.voter_ids().any(|id| id == self.id)
+        };
+        while !has_verified_log() {
+            sleep(self.shared.peers.timeouts.election).await;
+        }
+        let remove_files = |directory: DataDirectory| directory.modify(remove_earlier_discarded_files);
+        if let Err(error) = node.checkpoints.directory.run_blocking(remove_files).await {
+            tracing::warn!(%error, "remove earlier discarded files failed");
+        }
+        std::future::pending().await
     }
 
     pub fn request_stop(&self, reason: StopReason) {
@@ -204,7 +257,11 @@ impl<S: StateMachine> Incarnation<S> {
         }
     }
 
-    pub fn answer_probe(&self, sender: RaftId) -> Report {
+    /// Fails if this server is to count as down.
+    pub fn answer_probe(&self, sender: RaftId) -> Result<Report, &'static str> {
+        if self.awaits_witnesses.load(Ordering::Relaxed) {
+            return Err("the server's data directory is damaged, and too few stores answer");
+        }
         // A known sender that `probe_servers` has found replaced runs at an address that is no longer configured.
         let is_new = self.record_sender(sender);
         if let Some(live_id) = self.shared.peers.live_ids.lock().get_mut(sender.server_index as usize)
@@ -213,7 +270,7 @@ impl<S: StateMachine> Incarnation<S> {
         {
             self.new_peer.notify_one();
         }
-        self.create_report()
+        Ok(self.create_report())
     }
 
     /// Returns whether `sender` was unknown.
@@ -271,7 +328,11 @@ impl<S: StateMachine> Incarnation<S> {
         let mut planner = FormationPlanner::new(&self.shared, self.id, &self.initial_log, needs_upgrade);
         loop {
             let round = self.probe_servers(&mut connections).await;
-            if let Some(formation) = planner.approve_formation(&round).await
+            if self.awaits_witnesses.load(Ordering::Relaxed) {
+                let is_verifiable =
+                    round.can_elect_leader() || self.shared.query_witnesses().await.has_majority();
+                self.awaits_witnesses.store(!is_verifiable, Ordering::Relaxed);
+            } else if let Some(formation) = planner.approve_formation(&round).await
                 && self.stop_waiting().is_some()
             {
                 return formation;

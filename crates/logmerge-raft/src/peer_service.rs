@@ -61,7 +61,7 @@ impl<S: StateMachine> RequestHandler<'_, S> {
     async fn handle_request(&self, request: Request) -> RequestResult<Response> {
         let incarnation = self.shared.get_incarnation().ok_or("the server has not loaded its disk")?;
         match request {
-            Request::Probe { sender } => Ok(Response::Report(incarnation.answer_probe(sender))),
+            Request::Probe { sender } => Ok(Response::Report(incarnation.answer_probe(sender)?)),
             Request::CheckEntry(record) if incarnation.lacks_entry(&record) => {
                 Err("the log lacks the entry".into())
             }

@@ -111,6 +111,10 @@ pub(crate) struct WitnessRound {
 }
 
 impl WitnessRound {
+    pub fn has_majority(&self) -> bool {
+        self.reports.len() >= self.majority_count
+    }
+
     /// Returns the report of a store that reaches a leader.
     pub fn find_leader(&self, lease: Duration) -> Option<&WitnessReport> {
         self.reports.iter().find(|report| report.has_leader(lease))
@@ -167,7 +171,7 @@ impl<S: StateMachine> Shared<S> {
             .create_connections()
             .into_iter()
             .map(|mut connection| async move { connection.execute(&Request::CheckEntry(record)).await });
-        witnesses.reports.len() >= witnesses.majority_count
+        witnesses.has_majority()
             && join_all(checks).await.into_iter().flatten().count() > self.identity.server_count as usize / 2
     }
 

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-/// A flat directory. Creation, renaming and removal are durable when they return.
+/// A flat directory. Creation, renaming, linking and removal are durable when they return.
 pub trait Disk: Send + Sync {
     /// Fails with `NotFound` if `name` does not exist.
     fn open_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
@@ -12,6 +12,8 @@ pub trait Disk: Send + Sync {
     /// Fails with `AlreadyExists` if `name` exists.
     fn create_file(&self, name: &str) -> io::Result<Arc<dyn DiskFile>>;
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
+    /// Gives a file a second name. Fails with `AlreadyExists` if `new_name` exists.
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn list_files(&self) -> io::Result<Vec<String>>;
     /// Starts `job` on a thread that may block. A simulated disk runs it on the simulation's only thread, so

@@ -98,6 +98,11 @@ impl Disk for SystemDisk {
         self.directory.sync_all()
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        fs::hard_link(self.path.join(name), self.path.join(new_name))?;
+        self.directory.sync_all()
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         fs::remove_file(self.path.join(name))?;
         self.directory.sync_all()

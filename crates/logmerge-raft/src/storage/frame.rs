@@ -14,6 +14,7 @@ const MAGIC: &[u8; 3] = b"LMR";
 /// Magic (3 bytes), format version (1), payload length (4), the frame's offset in its file (8), checksum (8).
 pub(super) const HEADER_BYTES: usize = 24;
 const FIRST_SALTED_VERSION: u8 = 3;
+const PAGE_BYTES: usize = 4096;
 
 fn encode_header(version: u8, salt: u64, offset: u64, payload: &[u8]) -> [u8; HEADER_BYTES] {
     let length = u32::try_from(payload.len()).expect("the queues that fill a frame hold less than 4 GiB");
@@ -58,15 +59,8 @@ pub(super) fn decode_frame<'a>(bytes: &'a [u8], salt: u64, offset: &mut u64) -> 
     Ok(Some(payload))
 }
 
-/// Reports a range that stays unreadable as corruption, unless the disk as a whole is failing.
 fn read_bytes(file: &dyn DiskFile, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    match file.read_exact_at(buffer, offset).or_else(|_| file.read_exact_at(buffer, offset)) {
-        Err(error) if error.raw_os_error() == Some(libc::EIO) && file.get_length().is_ok() => {
-            let message = format!("read failed: {error} (offset={offset}, length={})", buffer.len());
-            Err(io::Error::new(io::ErrorKind::InvalidData, message))
-        }
-        result => result,
-    }
+    file.read_exact_at(buffer, offset).or_else(|_| file.read_exact_at(buffer, offset))
 }
 
 /// Returns the payload of the frame at `offset` and advances `offset`, or `None` if no valid frame is there.
@@ -82,9 +76,21 @@ pub(super) fn read_frame(file: &dyn DiskFile, salt: u64, offset: &mut u64) -> io
     Ok(decode_frame(&frame, salt, offset)?.map(Vec::from))
 }
 
-pub(super) fn read_contents(file: &dyn DiskFile) -> io::Result<Vec<u8>> {
-    let mut contents = vec![0; file.get_length()? as usize];
-    read_bytes(file, &mut contents, 0).map(|()| contents)
+/// Returns the contents, with zeros for each unreadable page, and the error of the first such page.
+pub(super) fn read_contents(file: &dyn DiskFile) -> io::Result<(Vec<u8>, Option<io::Error>)> {
+    let (mut contents, mut first_error) = (vec![0; file.get_length()? as usize], None);
+    if file.read_exact_at(&mut contents, 0).is_err() {
+        for (page, offset) in contents.chunks_mut(PAGE_BYTES).zip((0..).step_by(PAGE_BYTES)) {
+            match read_bytes(file, page, offset) {
+                Err(error) if is_io_error(&error) => {
+                    page.fill(0);
+                    first_error.get_or_insert(error);
+                }
+                result => result?,
+            }
+        }
+    }
+    Ok((contents, first_error))
 }
 
 /// Returns the unverified format version of the first frame, or `None` if the file is too short.
@@ -99,7 +105,7 @@ pub(super) fn read_format_version(file: &dyn DiskFile) -> io::Result<Option<u8>>
 /// Whether the file exists, and its first frame claims an earlier format version.
 pub(super) fn has_earlier_version(disk: &dyn Disk, file_name: &str) -> io::Result<bool> {
     match disk.open_file(file_name).and_then(|file| read_format_version(&*file)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound || is_corruption(&error) => Ok(false),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
         result => Ok(result?.is_some_and(|version| (1..FORMAT_VERSION).contains(&version))),
     }
 }
@@ -137,4 +143,9 @@ pub(super) fn create_corruption_error(file_name: &str, offset: u64) -> io::Error
 
 pub(super) fn is_corruption(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::InvalidData
+}
+
+/// Such an error may be transient, and says nothing about the stored bytes.
+pub(super) fn is_io_error(error: &io::Error) -> bool {
+    error.raw_os_error() == Some(libc::EIO)
 }

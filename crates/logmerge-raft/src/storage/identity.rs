@@ -36,7 +36,7 @@ fn check_field<T: PartialEq + std::fmt::Display>(
 impl Identity {
     /// Returns the stored generation. Fails if the disk belongs to another server.
     pub(super) fn read_generation(&self, disk: &dyn Disk) -> io::Result<u32> {
-        let payload = match disk.open_file(IDENTITY_NAME) {
+        let payload = match disk.open_uncached_file(IDENTITY_NAME) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 let message =
                     format!("the data directory is empty or not formatted (missing file={IDENTITY_NAME})");

@@ -59,19 +59,19 @@ struct Inner {
 pub(crate) struct LogStore(Arc<Inner>);
 
 impl LogStore {
-    /// Without a `writer`, every write fails.
-    pub(super) fn new(
-        directory: DataDirectory,
-        contents: LogContents,
-        writer: Option<SegmentWriter>,
-    ) -> Self {
+    /// Every write fails until [`Self::set_writer`] is called.
+    pub(super) fn new(directory: DataDirectory, contents: LogContents) -> Self {
         Self(Arc::new(Inner {
             directory,
             state: Mutex::new(MemoryState { contents, ..MemoryState::default() }),
-            writer: Mutex::new(writer.ok_or_else(|| "the Raft log is read-only".to_owned())),
+            writer: Mutex::new(Err("the Raft log is read-only".to_owned())),
             obsolete_segments: Mutex::default(),
             removal_lock: Mutex::default(),
         }))
+    }
+
+    pub(super) fn set_writer(&self, writer: SegmentWriter) {
+        *self.0.writer.lock() = Ok(writer);
     }
 
     pub fn get_last_log_id(&self) -> Option<LogId> {

@@ -1,15 +1,19 @@
 //! A server's data directory: identity, Raft log and checkpoint. `docs/internals/format.md` gives the byte layouts.
 //!
-//! Corruption is reduced to the cases that the restart rule covers. A log is cut at its first corrupt frame,
-//! which makes an old disk. A corrupt identity or checkpoint, an unreadable sector, or entries that are not consecutive
-//! discard all files, which makes an empty disk. The only server of a cluster has no peer to catch up from, so it
-//! refuses to start instead and changes nothing.
+//! Damage is reduced to the cases that the restart rule covers. A log ends at its first corrupt frame, or at an unreadable
+//! tail, which makes an old disk. A corrupt identity or checkpoint, any other unreadable sector, or entries that are not
+//! consecutive make an empty disk. The only server of a cluster has no peer to catch up from, so it accepts only an
+//! unreadable tail, which a failed write can leave.
+//!
+//! Damage may be transient, and may affect every server at once. So a damaged directory stays unchanged until its server
+//! enters a generation, and the files that are then replaced are [kept](discarded_files).
 //!
 //! A directory of an earlier format stays unchanged until its server enters a generation. That rewrites its identity, which
 //! older builds then refuse. [`crate::upgrade`] replaces the rest. Log records and commands decode alike in all versions.
 
 mod checkpoint;
 mod directory;
+mod discarded_files;
 mod frame;
 #[cfg(test)]
 mod fuzz;
@@ -24,6 +28,8 @@ use std::sync::Arc;
 use checkpoint::CHECKPOINT_NAME;
 pub(crate) use checkpoint::{Checkpoint, CheckpointFile, CheckpointStore, CheckpointWriter, ChunkPosition};
 pub(crate) use directory::DataDirectory;
+use discarded_files::{choose_discarded_suffix, list_current_files};
+pub(crate) use discarded_files::{discard_files, remove_earlier_discarded_files};
 use frame::has_earlier_version;
 pub(crate) use frame::{decode_value, encode_value};
 use identity::IDENTITY_NAME;
@@ -33,7 +39,7 @@ pub(crate) use log_store::LogStore;
 use logmerge_format::{FORMAT_VERSION, Version};
 use logmerge_runtime::{Disk, TEMPORARY_SUFFIX};
 use openraft::LogIdOptionExt;
-use segments::{LogEnd, SegmentWriter, has_earlier_frames, read_segments};
+use segments::{LogEnd, SegmentWriter, TailDamage, has_earlier_frames, read_segments};
 
 use crate::applied_state::AppliedState;
 use crate::restart_rule::Activation;
@@ -42,7 +48,7 @@ use crate::version_change::check_entries;
 use crate::{LogGaps, StateMachine};
 
 const FILE_PREFIX: &str = "raft-";
-const DISCARDED_SUFFIX: &str = ".discarded";
+const WRITE_CHECK_NAME: &str = "raft-write-check.tmp";
 /// The log is freed by whole segments, each this fraction of `Settings::raft_log_size`.
 const SEGMENTS_PER_LOG: u64 = 8;
 
@@ -54,20 +60,22 @@ fn list_files(disk: &dyn Disk) -> io::Result<Vec<String>> {
     Ok(names)
 }
 
-fn remove_files(disk: &dyn Disk, suffix: &str) -> io::Result<()> {
-    let is_selected = |name: &&String| name.starts_with(FILE_PREFIX) && name.ends_with(suffix);
-    list_files(disk)?.iter().filter(is_selected).try_for_each(|name| disk.remove_file(name))
+fn remove_temporary_files(disk: &dyn Disk) -> io::Result<()> {
+    let is_temporary = |name: &&String| name.starts_with(FILE_PREFIX) && name.ends_with(TEMPORARY_SUFFIX);
+    list_files(disk)?.iter().filter(is_temporary).try_for_each(|name| disk.remove_file(name))
 }
 
-/// Makes the disk empty. The files are renamed, and kept for the operator until the next call.
-pub(crate) fn discard_files(disk: &dyn Disk) -> io::Result<()> {
-    let mut names = list_files(disk)?;
-    names.retain(|name| name.starts_with(FILE_PREFIX) && !name.contains('.'));
-    // The identity sorts first. Once it is renamed, the next start completes an interrupted call.
-    if names.iter().any(|name| name == IDENTITY_NAME) {
-        remove_files(disk, DISCARDED_SUFFIX)?;
-    }
-    names.iter().try_for_each(|name| disk.rename_file(name, &format!("{name}{DISCARDED_SUFFIX}")))
+/// A server that cannot write must exit before it joins a formation, which its failure would interrupt.
+fn check_writable(disk: &dyn Disk) -> io::Result<()> {
+    remove_temporary_files(disk)?;
+    let file = disk.create_file(WRITE_CHECK_NAME)?;
+    file.write_all_at(&[0], 0)?;
+    file.sync_data()?;
+    disk.remove_file(WRITE_CHECK_NAME)
+}
+
+fn is_damage(error: &io::Error) -> bool {
+    frame::is_corruption(error) || frame::is_io_error(error)
 }
 
 /// Writes the log of a new cluster, which is the same on every server. Blocks.
@@ -86,7 +94,7 @@ pub(crate) fn format_disk(disk: &dyn Disk, identity: Identity) -> io::Result<()>
 /// Refuses a disk that belongs to something other than the server `identity`. Blocks.
 pub(crate) fn check_disk(disk: &dyn Disk, identity: Identity) -> io::Result<()> {
     let result = identity.read_generation(disk);
-    if result.as_ref().is_err_and(frame::is_corruption) {
+    if result.as_ref().is_err_and(is_damage) {
         if let Some(name) = list_files(disk)?.iter().find(|name| !name.starts_with(FILE_PREFIX)) {
             return Err(io::Error::other(format!(
                 "the data directory does not belong to a server (file={name})"
@@ -97,17 +105,6 @@ pub(crate) fn check_disk(disk: &dyn Disk, identity: Identity) -> io::Result<()> 
         }
     }
     result.map(drop)
-}
-
-/// Turns corruption into `None` if other servers can replace the data.
-fn tolerate_corruption<T>(identity: Identity, result: io::Result<T>) -> io::Result<Option<T>> {
-    match result {
-        Err(error) if frame::is_corruption(&error) && identity.server_count > 1 => {
-            tracing::warn!(%error, "this server has lost data and will copy it from the other servers");
-            Ok(None)
-        }
-        result => result.map(Some),
-    }
 }
 
 /// Refuses an index whose successors could overflow.
@@ -126,10 +123,15 @@ struct DiskContents<S> {
     needs_upgrade: bool,
     log: LogContents,
     log_end: LogEnd,
+    /// The record that makes the stored log continue the checkpoint, or nothing. `log` includes it.
+    encoded_alignment: Vec<u8>,
+    tail_damage: Option<io::Error>,
+    has_earlier_identity: bool,
 }
 
 impl<S: StateMachine> DiskContents<S> {
-    fn read(directory: &DataDirectory, max_version: Version) -> io::Result<Self> {
+    fn read(directory: &DataDirectory, identity: Identity, max_version: Version) -> io::Result<Self> {
+        let disk = &*directory.disk;
         let mut contents = Self::default();
         match CheckpointFile::open(directory) {
             Ok(file) => {
@@ -170,11 +172,11 @@ impl<S: StateMachine> DiskContents<S> {
                     Some(Checkpoint { meta: contents.applied.meta.clone(), snapshot: Arc::new(file) });
             }
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
-                contents.needs_upgrade = has_earlier_frames(&*directory.disk)?;
+                contents.needs_upgrade = has_earlier_frames(disk)?;
             }
             Err(error) => return Err(error),
         }
-        contents.log_end = read_segments(&*directory.disk, |mut payload| {
+        contents.log_end = read_segments(disk, |mut payload| {
             while !payload.is_empty() {
                 let record: Record = decode_value(&mut payload)?;
                 check_index(record.get_log_id())?;
@@ -196,8 +198,31 @@ impl<S: StateMachine> DiskContents<S> {
             );
             return Err(io::Error::new(io::ErrorKind::InvalidData, message));
         }
+        contents.tail_damage = match contents.log_end.find_damage(disk)? {
+            Some(TailDamage::Corrupt(error)) if identity.server_count == 1 => return Err(error),
+            Some(TailDamage::Corrupt(error)) => Some(error),
+            // If the whole disk is unreadable, the valid frames say nothing about the length of the log.
+            Some(TailDamage::Unreadable(error)) => identity.read_generation(disk).map(|_| Some(error))?,
+            None => None,
+        };
+        let checkpoint_end = contents.applied.meta.last_log_id;
+        // An upgrade may have stopped before its purge. No other server may get the entries that its checkpoint replaces.
+        let is_purge_due =
+            !contents.needs_upgrade && contents.log.last_purged < checkpoint_end && has_earlier_frames(disk)?;
+        let due_purge = checkpoint_end.filter(|_| is_purge_due).map(Record::Purge);
+        if let Some(record) = contents.log.align_with_checkpoint(checkpoint_end).or(due_purge) {
+            encode_value(&record, &mut contents.encoded_alignment);
+            contents.log.apply_record(record);
+        }
+        contents.has_earlier_identity = has_earlier_version(disk, IDENTITY_NAME)?;
         Ok(contents)
     }
+}
+
+/// The changes that precede the first write to the log.
+enum Preparation {
+    DiscardFiles,
+    ContinueLog { end: LogEnd, encoded_alignment: Vec<u8>, has_earlier_identity: bool },
 }
 
 /// A loaded data directory that Raft has not been started on.
@@ -211,104 +236,110 @@ pub(crate) struct Storage<S> {
     pub applied: AppliedState<S>,
     /// The log continues a state of an earlier format version.
     pub needs_upgrade: bool,
-    /// The identity is of an earlier format version too, and nothing has been written.
-    is_read_only: bool,
+    /// Why the files may have more entries than `log`.
+    pub damage: Option<io::Error>,
+    /// `None` once the log is writable.
+    preparation: Option<Preparation>,
 }
 
 impl<S: StateMachine> Storage<S> {
-    /// Refuses a directory of a version above `max_version`, and leaves it unchanged. Blocks.
+    /// Without `contents`, the disk counts as empty.
+    fn new(
+        directory: DataDirectory,
+        identity: Identity,
+        log_size_bytes: u64,
+        generation: u32,
+        contents: Option<DiskContents<S>>,
+    ) -> Self {
+        let has_contents = contents.is_some();
+        let DiskContents {
+            applied,
+            checkpoint,
+            needs_upgrade,
+            log,
+            log_end,
+            encoded_alignment,
+            tail_damage,
+            has_earlier_identity,
+        } = contents.unwrap_or_default();
+        Self {
+            identity,
+            log_size_bytes,
+            generation,
+            log: LogStore::new(directory.clone(), log),
+            checkpoints: Arc::new(CheckpointStore::new(directory, checkpoint)),
+            applied,
+            needs_upgrade,
+            damage: tail_damage,
+            preparation: Some(match has_contents {
+                true => Preparation::ContinueLog { end: log_end, encoded_alignment, has_earlier_identity },
+                false => Preparation::DiscardFiles,
+            }),
+        }
+    }
+
+    /// Refuses a directory of a version above `max_version`. Changes nothing. Blocks.
+    pub fn read(
+        directory: DataDirectory,
+        identity: Identity,
+        log_size_bytes: u64,
+        max_version: Version,
+    ) -> io::Result<Self> {
+        let result = identity.read_generation(&*directory.disk);
+        let generation = result.as_ref().copied().unwrap_or(0);
+        match result.and_then(|_| DiskContents::read(&directory, identity, max_version)) {
+            Err(error) if is_damage(&error) && identity.server_count > 1 => {
+                let damage = (!list_current_files(&*directory.disk)?.is_empty()).then_some(error);
+                Ok(Self { damage, ..Self::new(directory, identity, log_size_bytes, generation, None) })
+            }
+            result => Ok(Self::new(directory, identity, log_size_bytes, generation, Some(result?))),
+        }
+    }
+
+    /// Reads the directory, and prepares it for writing unless it is damaged or of an earlier format. Blocks.
     pub fn load(
         directory: DataDirectory,
         identity: Identity,
         log_size_bytes: u64,
         max_version: Version,
     ) -> io::Result<Self> {
-        let generation = tolerate_corruption(identity, identity.read_generation(&*directory.disk))?;
-        let contents = match generation {
-            Some(_) => tolerate_corruption(identity, DiskContents::read(&directory, max_version))?,
-            None => None,
-        };
-        if let Some(contents) = &contents {
-            tolerate_corruption(identity, contents.log_end.verify(&*directory.disk))?;
+        let mut storage = Self::read(directory.clone(), identity, log_size_bytes, max_version)?;
+        match (&storage.preparation, &storage.damage) {
+            (Some(Preparation::ContinueLog { has_earlier_identity: true, .. }), _) => {}
+            (_, Some(_)) => directory.modify(check_writable)?,
+            (_, None) => directory.modify(|disk| storage.prepare_log(disk))?,
         }
-        match generation {
-            Some(generation) if has_earlier_version(&*directory.disk, IDENTITY_NAME)? => {
-                let DiskContents { applied, checkpoint, needs_upgrade, mut log, .. } =
-                    contents.unwrap_or_default();
-                if let Some(record) = log.align_with_checkpoint(applied.meta.last_log_id) {
-                    log.apply_record(record);
-                }
-                let log = LogStore::new(directory.clone(), log, None);
-                let checkpoints = Arc::new(CheckpointStore::new(directory, checkpoint));
-                Ok(Self {
-                    identity,
-                    log_size_bytes,
-                    generation,
-                    log,
-                    checkpoints,
-                    applied,
-                    needs_upgrade,
-                    is_read_only: true,
-                })
-            }
-            _ => Self::open(directory, identity, log_size_bytes, generation.unwrap_or(0), contents),
-        }
+        Ok(storage)
     }
 
-    /// Prepares the disk for writing. Without `contents`, discards its files first.
-    fn open(
-        directory: DataDirectory,
-        identity: Identity,
-        log_size_bytes: u64,
-        generation: u32,
-        contents: Option<DiskContents<S>>,
-    ) -> io::Result<Self> {
-        let is_discarded = contents.is_none();
-        let DiskContents { applied, checkpoint, needs_upgrade, mut log, log_end } =
-            contents.unwrap_or_default();
-        let writer = directory.modify(|disk| {
-            remove_files(disk, TEMPORARY_SUFFIX)?;
-            if is_discarded {
-                discard_files(disk)?;
+    /// Makes the log writable, if it is not.
+    fn prepare_log(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let Some(preparation) = self.preparation.take() else { return Ok(()) };
+        remove_temporary_files(disk)?;
+        let (end, encoded_alignment) = match preparation {
+            Preparation::DiscardFiles => discard_files(disk).map(|()| Default::default())?,
+            Preparation::ContinueLog { end, encoded_alignment, has_earlier_identity } => {
+                if has_earlier_identity {
+                    self.identity.write_generation(disk, self.generation)?;
+                }
+                if self.damage.is_some() {
+                    end.discard_tail(disk, &choose_discarded_suffix(disk)?)?;
+                }
+                (end, encoded_alignment)
             }
-            let mut writer = SegmentWriter::open(disk, log_end, (log_size_bytes / SEGMENTS_PER_LOG).max(1))?;
-            identity.write_generation(disk, generation)?;
-            let checkpoint_end = applied.meta.last_log_id;
-            // An upgrade may have stopped before its purge. No other server may get the entries that its checkpoint replaces.
-            let is_purge_due =
-                !needs_upgrade && log.last_purged < checkpoint_end && has_earlier_frames(disk)?;
-            let due_purge = checkpoint_end.filter(|_| is_purge_due).map(Record::Purge);
-            if let Some(record) = log.align_with_checkpoint(checkpoint_end).or(due_purge) {
-                let mut payload = Vec::new();
-                encode_value(&record, &mut payload);
-                writer.append(disk, &payload, 0)?;
-                log.apply_record(record);
-            }
-            Ok(writer)
-        })?;
-        let log = LogStore::new(directory.clone(), log, Some(writer));
-        let checkpoints = Arc::new(CheckpointStore::new(directory, checkpoint));
-        Ok(Self {
-            identity,
-            log_size_bytes,
-            generation,
-            log,
-            checkpoints,
-            applied,
-            needs_upgrade,
-            is_read_only: false,
-        })
+        };
+        let mut writer = SegmentWriter::open(disk, end, (self.log_size_bytes / SEGMENTS_PER_LOG).max(1))?;
+        self.identity.write_generation(disk, self.generation)?;
+        if !encoded_alignment.is_empty() {
+            writer.append(disk, &encoded_alignment, 0)?;
+        }
+        self.log.set_writer(writer);
+        Ok(())
     }
 
     /// Stores the generation of `activation`, after discarding a disk that missed a generation or `has_diverged`. Blocks.
     pub fn enter_generation(mut self, activation: Activation, has_diverged: bool) -> io::Result<Self> {
         let directory = self.checkpoints.directory.clone();
-        if self.is_read_only {
-            let Self { identity, log_size_bytes, generation, .. } = self;
-            drop(self);
-            directory.modify(|disk| identity.write_generation(disk, generation))?;
-            self = Self::load(directory.clone(), identity, log_size_bytes, Version::FIRST_GATED)?;
-        }
         if (has_diverged || activation.discards_disk(self.generation)) && self.log.get_last_log_id().is_some()
         {
             tracing::warn!(
@@ -316,8 +347,12 @@ impl<S: StateMachine> Storage<S> {
                 activation.log_generation,
                 "discarding an outdated data directory"
             );
-            return Self::open(directory, self.identity, self.log_size_bytes, activation.generation, None);
+            self =
+                Self::new(directory.clone(), self.identity, self.log_size_bytes, activation.generation, None);
+        } else if let Some(error) = &self.damage {
+            tracing::warn!(%error, "discarding the damaged files; the other servers have the log");
         }
+        directory.modify(|disk| self.prepare_log(disk))?;
         if activation.generation > self.generation {
             directory.modify(|disk| self.identity.write_generation(disk, activation.generation))?;
             self.generation = activation.generation;

@@ -3,6 +3,8 @@
 //! A frame is synced before the next one is written. So an invalid frame is a torn write if it is the last, and
 //! corruption if a valid frame follows it. An empty frame ends a segment; the next segment exists by then.
 //!
+//! A failed write can leave its range unreadable, so an unreadable page counts as zeros if no valid frame follows it.
+//!
 //! Segments are read past the page cache. A frame whose sync failed may be intact there, and the frames appended after
 //! it would follow a hole on the disk.
 
@@ -10,7 +12,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use logmerge_runtime::{Disk, DiskFile};
+use logmerge_runtime::{Disk, DiskFile, replace_file};
 
 use super::frame::{
     contains_frame, create_corruption_error, decode_frame, encode_frame, has_earlier_version, read_contents,
@@ -24,7 +26,7 @@ fn get_segment_name(number: u64) -> String {
     format!("{NAME_PREFIX}{number:012}")
 }
 
-fn read_segment(disk: &dyn Disk, number: u64) -> io::Result<Vec<u8>> {
+fn read_segment(disk: &dyn Disk, number: u64) -> io::Result<(Vec<u8>, Option<io::Error>)> {
     read_contents(&*disk.open_uncached_file(&get_segment_name(number))?)
 }
 
@@ -37,6 +39,16 @@ pub(super) struct LogEnd {
     offset: u64,
     /// A bound above the indexes of the entries in the last segment.
     index_bound: u64,
+    /// The last segment's bytes before `offset`.
+    valid_bytes: Vec<u8>,
+}
+
+/// Why the bytes after the valid frames of a log may include acknowledged ones.
+pub(super) enum TailDamage {
+    /// A valid frame follows, or the last segment is missing.
+    Corrupt(io::Error),
+    /// No valid frame follows, but a page is unreadable.
+    Unreadable(io::Error),
 }
 
 impl LogEnd {
@@ -45,16 +57,41 @@ impl LogEnd {
         (self.segment_number, self.offset, self.index_bound) = (self.segment_number + 1, 0, 0);
     }
 
-    /// Returns a corruption error if the log continues after this position.
-    pub fn verify(&self, disk: &dyn Disk) -> io::Result<()> {
+    /// Returns `None` if at most a torn write follows this position. Fails if an unreadable page may hide an earlier frame
+    /// than the last.
+    pub fn find_damage(&self, disk: &dyn Disk) -> io::Result<Option<TailDamage>> {
         let numbers = list_segments(disk)?;
-        let mut is_corrupt = !numbers.contains(&self.segment_number);
+        let (mut is_corrupt, mut read_error) = (!numbers.contains(&self.segment_number), None);
         for number in numbers.into_iter().filter(|number| *number >= self.segment_number) {
             let offset = if number == self.segment_number { self.offset } else { 0 };
-            is_corrupt = is_corrupt || contains_frame(&read_segment(disk, number)?, number, offset)?;
+            let (contents, error) = read_segment(disk, number)?;
+            is_corrupt = is_corrupt || contains_frame(&contents, number, offset)?;
+            read_error = read_error.or(error);
         }
-        if is_corrupt {
-            return Err(create_corruption_error(&get_segment_name(self.segment_number), self.offset));
+        match read_error {
+            Some(error) if is_corrupt => Err(error),
+            Some(error) => Ok(Some(TailDamage::Unreadable(error))),
+            None => Ok(is_corrupt.then(|| {
+                TailDamage::Corrupt(create_corruption_error(
+                    &get_segment_name(self.segment_number),
+                    self.offset,
+                ))
+            })),
+        }
+    }
+
+    /// Cuts the log at this position. The segments that change stay intact under names that end with `suffix`.
+    pub fn discard_tail(&self, disk: &dyn Disk, suffix: &str) -> io::Result<()> {
+        for number in
+            list_segments(disk)?.into_iter().rev().take_while(|number| *number >= self.segment_number)
+        {
+            let name = get_segment_name(number);
+            if number > self.segment_number {
+                disk.rename_file(&name, &format!("{name}{suffix}"))?;
+            } else {
+                disk.link_file(&name, &format!("{name}{suffix}"))?;
+                replace_file(disk, &name, &self.valid_bytes)?;
+            }
         }
         Ok(())
     }
@@ -83,10 +120,13 @@ pub(super) fn read_segments(
     let numbers = list_segments(disk)?;
     let mut end = LogEnd { segment_number: numbers.first().copied().unwrap_or(0), ..LogEnd::default() };
     while numbers.contains(&end.segment_number) {
-        let contents = read_segment(disk, end.segment_number)?;
+        let (mut contents, _) = read_segment(disk, end.segment_number)?;
         loop {
             match decode_frame(&contents[end.offset as usize..], end.segment_number, &mut end.offset)? {
-                None => return Ok(end),
+                None => {
+                    contents.truncate(end.offset as usize);
+                    return Ok(LogEnd { valid_bytes: contents, ..end });
+                }
                 Some([]) => break,
                 Some(payload) => end.index_bound = end.index_bound.max(visit(payload)?),
             }
@@ -118,7 +158,12 @@ impl SegmentWriter {
         }?;
         file.set_length(end.offset)?;
         file.sync_data()?;
-        Ok(Self { file_length: end.offset, end, file, segment_bytes })
+        Ok(Self {
+            file_length: end.offset,
+            end: LogEnd { valid_bytes: Vec::new(), ..end },
+            file,
+            segment_bytes,
+        })
     }
 
     /// Appends `payload` durably. Its entries have indexes below `index_bound`.

@@ -204,6 +204,65 @@ async fn file_with_an_unreadable_sector_is_replaced_from_the_other_servers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn servers_resume_by_themselves_after_a_transient_read_error_of_all_disks() {
+    for prefix in ["raft-identity", "raft-log-", "raft-snapshot"] {
+        let mut cluster = create_stopped_cluster(3).await;
+        let expected_files = Vec::from_iter(cluster.disks.iter().map(read_files));
+        for (index, disk) in cluster.disks.iter().enumerate() {
+            disk.add_bad_sector(&cluster.list_files(index, prefix)[0], 0).unwrap();
+        }
+        for _ in 0..2 {
+            cluster.crash_all_servers().await;
+            cluster.start_stopped_servers().await;
+            cluster.assert_no_leader().await;
+        }
+        cluster.disks.iter().for_each(SimulatedDisk::remove_bad_sectors);
+        assert!(Vec::from_iter(cluster.disks.iter().map(read_files)) == expected_files, "prefix={prefix}");
+        cluster.verify().await;
+    }
+}
+
+/// As on ext4 after a failed writeback, on some kernels.
+#[tokio::test(start_paused = true)]
+async fn servers_start_with_an_unreadable_range_after_their_last_frames() {
+    for server_count in [1, 3] {
+        let mut cluster = create_stopped_cluster(server_count).await;
+        for (index, disk) in cluster.disks.iter().enumerate() {
+            let name = cluster.list_files(index, "raft-log-").pop().unwrap();
+            let file = disk.open_file(&name).unwrap();
+            let offset = file.get_length().unwrap().next_multiple_of(4096);
+            file.set_length(offset + 8192).and_then(|()| file.sync_data()).unwrap();
+            disk.add_bad_sector(&name, offset).unwrap();
+        }
+        for _ in 0..2 {
+            cluster.start_stopped_servers().await;
+            cluster.commit_batches(5).await;
+            cluster.verify().await;
+            cluster.crash_all_servers().await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn discarded_files_are_never_overwritten() {
+    let mut cluster = create_stopped_cluster(3).await;
+    let mut expected_files = Vec::new();
+    for (prefix, suffix) in [("raft-log-", ""), ("raft-identity", ".1"), ("raft-identity", ".2")] {
+        cluster.disks[2].corrupt_byte(&cluster.list_files(2, prefix)[0], 24).unwrap();
+        let files = read_files(&cluster.disks[2]).into_iter();
+        let files = files.filter(|(name, _)| name.starts_with(prefix) && !name.contains('.'));
+        expected_files.extend(files.map(|(name, contents)| (format!("{name}{suffix}.discarded"), contents)));
+        cluster.start_stopped_servers().await;
+        cluster.verify().await;
+        cluster.crash_all_servers().await;
+    }
+    let actual_files = read_files(&cluster.disks[2]);
+    for file in expected_files {
+        assert!(actual_files.contains(&file), "name={}", file.0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn only_server_refuses_a_corrupt_or_missing_file_unchanged() {
     let mut cluster = create_stopped_cluster(1).await;
     let intact_disk = cluster.disks[0].take_image();

@@ -230,6 +230,11 @@ impl SimulatedDisk {
         Ok(())
     }
 
+    /// Makes every page readable again, with its earlier contents.
+    pub fn remove_bad_sectors(&self) {
+        self.0.lock().files.values().for_each(|file| file.lock().unreadable_pages.clear());
+    }
+
     /// After `success_count` more operations, fails the next `failure_count` with `EIO`.
     pub fn inject_errors(&self, success_count: u64, failure_count: u64) {
         let mut state = self.0.lock();
@@ -305,6 +310,16 @@ impl Disk for SimulatedDisk {
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
         let mut state = self.start_operation()?;
         let file = state.files.remove(old_name).ok_or(Errno::NOENT)?;
+        state.files.insert(new_name.to_owned(), file);
+        Ok(())
+    }
+
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        let mut state = self.start_operation()?;
+        if state.files.contains_key(new_name) {
+            return Err(Errno::EXIST.into());
+        }
+        let file = state.get_file(name)?;
         state.files.insert(new_name.to_owned(), file);
         Ok(())
     }

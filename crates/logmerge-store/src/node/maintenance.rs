@@ -31,6 +31,17 @@ pub(super) async fn run_compaction(state: Arc<NodeState>) {
     }
 }
 
+/// Loads the index again if a page that was unreadable at the start becomes readable while the store may lack a block.
+pub(super) async fn retry_unreadable_pages(state: Arc<NodeState>) {
+    for attempt_index in (0..).take_while(|_| state.storage.has_unreadable_pages()) {
+        sleep(state.get_poll_interval()).await;
+        if state.storage.run_blocking(move |storage| storage.has_page_become_readable(attempt_index)).await {
+            tracing::info!(store_id = state.store_id.0, "an unreadable page has become readable");
+            return state.reload_requested.notify_one();
+        }
+    }
+}
+
 /// Reads every zone header and block. A failed read marks the block corrupt, and reconciliation then fetches it from a peer.
 pub(super) async fn run_scrubber(state: Arc<NodeState>) {
     let settings = &state.environment.settings;

@@ -209,6 +209,7 @@ async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener, pool: &TaskPo
     tasks.spawn(version::maintain_version(state.clone()));
     tasks.spawn(fetch::run_fetcher(state.clone()));
     tasks.spawn(maintenance::run_compaction(state.clone()));
+    tasks.spawn(maintenance::retry_unreadable_pages(state.clone()));
     tasks.spawn(maintenance::run_scrubber(state.clone()));
     tokio::select! {
         biased;
@@ -250,7 +251,10 @@ impl StoreNode {
                     if let Some(reason) = current_state.borrow().stop_reason.lock().take() {
                         return StoreError::Refused(reason);
                     }
-                    tracing::warn!(store_id = options.store_id.0, "reloading the index after a rollback");
+                    tracing::warn!(
+                        store_id = options.store_id.0,
+                        "reloading the index after a rollback or a read error"
+                    );
                     current_state.send_replace(loop {
                         match load_state(&transport, &disk, &options, Some(witness.clone())).await {
                             Ok(state) => break state,

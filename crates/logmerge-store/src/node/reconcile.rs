@@ -137,6 +137,9 @@ impl Reconciler {
             if std::mem::take(&mut self.has_unlisted_corruption) {
                 missing_blocks.mark_segments_corrupt();
             }
+            if self.state.storage.has_unreadable_pages() && missing_blocks.count_blocks() == 0 {
+                self.state.storage.release_unreadable_pages();
+            }
         }
         Ok(())
     }

@@ -33,16 +33,21 @@ pub(super) struct Witness {
     /// Held from the comparison with `record` until its replacement.
     write_permit: Arc<tokio::sync::Mutex<()>>,
     record: Mutex<Option<WitnessRecord>>,
+    /// The file was unreadable at the start.
+    has_read_error: bool,
     leader_answer_time: Mutex<Option<Instant>>,
     /// Of the last generation that this process was found not to have diverged from, or zero.
     accepted_nonce: AtomicU64,
 }
 
-fn read_record(file: &dyn DiskFile) -> Option<WitnessRecord> {
-    let mut bytes = vec![0; size_of::<(StoredRecord, u64)>().min(file.get_length().ok()? as usize)];
-    file.read_exact_at(&mut bytes, 0).ok()?;
+fn read_record(file: &dyn DiskFile) -> io::Result<Option<WitnessRecord>> {
+    let mut bytes = vec![0; size_of::<(StoredRecord, u64)>().min(file.get_length()? as usize)];
+    file.read_exact_at(&mut bytes, 0).map(|()| decode_record(&bytes))
+}
+
+fn decode_record(bytes: &[u8]) -> Option<WitnessRecord> {
     let [term, index, time_seconds, store_count, generation_nonce]: StoredRecord =
-        decode_with_checksum(&bytes).or_else(|| {
+        decode_with_checksum(bytes).or_else(|| {
             let [term, index, time_seconds, store_count]: StoredRecordVersion2 =
                 decode_with_checksum(bytes.get(..size_of::<(StoredRecordVersion2, u64)>())?)?;
             Some([term, index, time_seconds, store_count, 0])
@@ -77,8 +82,10 @@ impl Witness {
             Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create_file(FILE_NAME),
             result => result,
         }?;
+        let record = read_record(&*file);
         Ok(Self {
-            record: Mutex::new(read_record(&*file)),
+            has_read_error: record.is_err(),
+            record: Mutex::new(record.ok().flatten()),
             file: Mutex::new(file),
             write_permit: Arc::default(),
             leader_answer_time: Mutex::default(),
@@ -114,6 +121,23 @@ impl NodeState {
         }
     }
 
+    /// The file may have been unreadable only for a while, on every store.
+    async fn reload_missing_record(&self) {
+        if self.witness.record.lock().is_none()
+            && self.witness.has_read_error
+            && let Ok(permit) = self.witness.write_permit.clone().try_lock_owned()
+        {
+            let witness = self.witness.clone();
+            let reload_record = move |_: &BlockStorage| {
+                let _permit = permit;
+                let stored_record = read_record(&**witness.file.lock()).ok().flatten();
+                let record = &mut *witness.record.lock();
+                *record = record.or(stored_record);
+            };
+            self.storage.run_blocking(reload_record).await;
+        }
+    }
+
     async fn replace_record(&self, expected: Option<WitnessRecord>, record: WitnessRecord) {
         let (witness, permit) = (self.witness.clone(), self.witness.write_permit.clone().lock_owned().await);
         let replace_record = move |storage: &BlockStorage| {
@@ -127,6 +151,7 @@ impl NodeState {
     }
 
     pub(super) async fn handle_witness_request(&self, request: WitnessRequest) -> WitnessReport {
+        self.reload_missing_record().await;
         match request {
             WitnessRequest::GetReport => {}
             WitnessRequest::ReplaceRecord { expected, record } => {
@@ -225,6 +250,7 @@ impl NodeState {
     /// Waits for a leader that accepts this store's record. Returns that record and the leader's.
     pub(super) async fn exchange_position(&self) -> (Option<WitnessRecord>, WitnessRecord) {
         loop {
+            self.reload_missing_record().await;
             // The call is repeated until a leader answers, which must not be shown an outdated record.
             let (mut record, accepted_nonce) = (None, self.witness.accepted_nonce.load(Ordering::SeqCst));
             let create_request = || {

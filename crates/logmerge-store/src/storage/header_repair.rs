@@ -16,6 +16,11 @@ impl BlockStorage {
         if self.find_header_replacement(zone_index).is_none() {
             return Ok(());
         }
+        if self.index.lock().zones.unreadable_pages.contains_zone(zone_index) {
+            return Err(RequestError::Unavailable(
+                "the zone may hide a block that the store lacks".to_owned(),
+            ));
+        }
         // Only the holders of these locks change a zone's state, and the difference may have been such a change.
         let _appenders = (lock_appender(&self.write_appender)?, lock_appender(&self.compaction_appender)?);
         if let Some(header) = self.find_header_replacement(zone_index) {

@@ -1,47 +1,50 @@
 //! Rebuilds the index at start, from the header and summary of each closed zone and the records of the open ones.
 //!
 //! Frees are not stored, so dead blocks in zones that are still in use reappear until reconciliation drops them.
-//! An unreadable sector counts as a corrupt one: reconciliation fetches the blocks that it hides. It may be
-//! readable at the next start, so its zone gets no summary.
+//! An unreadable sector counts as a corrupt one: reconciliation fetches the blocks that it hides. But it may become
+//! readable again, and the other replicas may have the same error. So its zone gets no summary, and is neither reclaimed nor
+//! repaired while the store lacks a block.
 
-use std::collections::BTreeSet;
 use std::io;
 
 use bytes::Bytes;
 use logmerge_runtime::ClusterId;
 
+use super::BlockStorage;
 use super::index::BlockIndex;
 use super::layout::{PAGE_BYTES, ZoneFile, ZoneHeader, ZoneState};
 use super::scan::{infer_generation, scan_zone};
-use super::zones::ZoneTable;
+use super::zones::{UnreadablePages, ZoneTable};
 use crate::StoreError;
 
-const SECTOR_BYTES: usize = 512;
-/// With more, the disk as a whole is failing. The store then exits, so that it overwrites no zone that may be
-/// readable later.
+/// With more in zones whose headers are unreadable too, the disk as a whole is failing, and the store exits. A failed write
+/// can leave any number of unreadable pages after a readable header.
 const MAX_UNREADABLE_PAGES: usize = 64;
 
 #[derive(Default)]
 struct ReadErrors {
-    failed_read_count: u32,
-    /// Zone index and page index. With direct I/O, one unreadable sector fails the reads of all sectors in its page.
-    unreadable_pages: BTreeSet<(u32, u32)>,
+    unreadable_pages: UnreadablePages,
+    /// Those that count toward `MAX_UNREADABLE_PAGES`.
+    counted_page_count: usize,
 }
 
 impl ReadErrors {
-    /// Returns `None` if `read`, of the sector at `offset` in its zone, fails twice.
+    /// Returns `None` if `read`, of the page at `offset` in its zone, fails twice.
     fn try_read<T>(
         &mut self,
+        file: &ZoneFile,
         zone_index: u32,
         offset: u32,
         mut read: impl FnMut() -> io::Result<T>,
     ) -> io::Result<Option<T>> {
         read().or_else(|_| read()).map(Some).or_else(|error| {
-            self.failed_read_count += 1;
-            if self.unreadable_pages.insert((zone_index, offset / PAGE_BYTES)) {
+            if !self.unreadable_pages.contains_zone(zone_index) {
                 tracing::error!(zone_index, offset, %error, "part of a zone is unreadable");
             }
-            if self.unreadable_pages.len() > MAX_UNREADABLE_PAGES { Err(error) } else { Ok(None) }
+            if self.unreadable_pages.0.insert((zone_index, offset)) && file.read_header(zone_index).is_err() {
+                self.counted_page_count += 1;
+            }
+            if self.counted_page_count > MAX_UNREADABLE_PAGES { Err(error) } else { Ok(None) }
         })
     }
 }
@@ -56,11 +59,14 @@ pub fn recover_index(file: &ZoneFile, cluster_id: ClusterId) -> Result<BlockInde
     let mut errors = ReadErrors::default();
     let mut used_zones = Vec::new();
     for zone_index in 0..zone_count {
-        let stored_header = errors.try_read(zone_index, 0, || file.read_header(zone_index))?.flatten();
+        let stored_header = errors.try_read(file, zone_index, 0, || file.read_header(zone_index))?.flatten();
         let header = match stored_header {
             Some(header) => header,
             None => match infer_generation(&read_zone(file, zone_index, &mut errors)?) {
                 Some(generation) => ZoneHeader::new(ZoneState::Open, generation),
+                None if errors.unreadable_pages.contains_zone(zone_index) => {
+                    ZoneHeader::new(ZoneState::Open, 0)
+                }
                 None => ZoneHeader::new(ZoneState::Free, 0),
             },
         };
@@ -78,18 +84,39 @@ pub fn recover_index(file: &ZoneFile, cluster_id: ClusterId) -> Result<BlockInde
     for (zone_index, header, _) in used_zones {
         load_zone(file, zone_index, &header, &mut index, &mut errors)?;
     }
+    index.zones.unreadable_pages = errors.unreadable_pages;
     Ok(index)
 }
 
-/// Returns zeros for the unreadable sectors.
+impl BlockStorage {
+    /// Reads one of the pages that were unreadable at the start, in rotation by `attempt_index`. Blocks.
+    pub fn has_page_become_readable(&self, attempt_index: usize) -> bool {
+        let page = {
+            let pages = &self.index.lock().zones.unreadable_pages.0;
+            attempt_index.checked_rem(pages.len()).and_then(|index| pages.iter().nth(index).copied())
+        };
+        page.is_some_and(|(zone_index, offset)| self.uncached_file.read_bytes(zone_index, offset, 1).is_ok())
+    }
+
+    pub fn has_unreadable_pages(&self) -> bool {
+        !self.index.lock().zones.unreadable_pages.0.is_empty()
+    }
+
+    /// Lets the pages that were unreadable at the start be overwritten. The store must have every live block.
+    pub fn release_unreadable_pages(&self) {
+        self.index.lock().zones.unreadable_pages.0.clear();
+    }
+}
+
+/// Returns zeros for the unreadable pages.
 fn read_zone(file: &ZoneFile, zone_index: u32, errors: &mut ReadErrors) -> io::Result<Bytes> {
     let mut bytes = vec![0; file.get_zone_length(zone_index)? as usize];
     let start_offset = file.geometry.get_file_offset(zone_index, 0);
     if file.file.read_exact_at(&mut bytes, start_offset).is_err() {
-        for (sector, offset) in bytes.chunks_mut(SECTOR_BYTES).zip((0..).step_by(SECTOR_BYTES)) {
-            let read_sector = || file.file.read_exact_at(sector, start_offset + u64::from(offset));
-            if errors.try_read(zone_index, offset, read_sector)?.is_none() {
-                sector.fill(0);
+        for (page, offset) in bytes.chunks_mut(PAGE_BYTES as usize).zip((0..).step_by(PAGE_BYTES as usize)) {
+            let read_page = || file.file.read_exact_at(page, start_offset + u64::from(offset));
+            if errors.try_read(file, zone_index, offset, read_page)?.is_none() {
+                page.fill(0);
             }
         }
     }
@@ -107,9 +134,8 @@ fn load_zone(
     let summary = match file.read_summary(zone_index, header).ok().flatten() {
         Some(summary) => summary,
         None => {
-            let initial_error_count = errors.failed_read_count;
             let summary = scan_zone(&read_zone(file, zone_index, errors)?, header.generation);
-            if errors.failed_read_count == initial_error_count {
+            if !errors.unreadable_pages.contains_zone(zone_index) {
                 file.write_summary(zone_index, header.generation, &summary);
             }
             summary

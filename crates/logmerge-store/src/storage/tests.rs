@@ -294,11 +294,48 @@ async fn compaction_survives_an_unreadable_header() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn start_fails_if_most_of_a_zone_is_unreadable() {
+async fn start_fails_if_the_header_and_most_of_a_zone_are_unreadable() {
     let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
     fixture.write_blocks([10_000; 50]).await.unwrap();
-    (1..100).for_each(|page_index| fixture.disk.add_bad_sector(BLOCK_FILE_NAME, page_index << 12).unwrap());
+    (0..100).for_each(|page_index| fixture.disk.add_bad_sector(BLOCK_FILE_NAME, page_index << 12).unwrap());
     assert!(open_storage(&fixture.disk, OPTIONS).is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn zone_with_unreadable_pages_is_not_overwritten() {
+    for (block_count, page_indexes) in [(50, 1..100), (5, 1..10), (5, 0..20)] {
+        let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
+        fixture.write_blocks(vec![10_000; block_count]).await.unwrap();
+        page_indexes
+            .for_each(|page_index| fixture.disk.add_bad_sector(BLOCK_FILE_NAME, page_index << 12).unwrap());
+        fixture.reopen_storage();
+        while fixture.storage.compact_zones().unwrap() {}
+        _ = fixture.storage.scrub_zone_header(0);
+        fixture.write_blocks([10_000; 150]).await.unwrap();
+        assert!(!fixture.storage.has_page_become_readable(0));
+        fixture.disk.remove_bad_sectors();
+        assert!(fixture.storage.has_page_become_readable(0));
+        fixture.reopen_storage();
+        fixture.verify_blocks();
+    }
+}
+
+/// As on ext4 after a failed writeback, on some kernels.
+#[tokio::test(start_paused = true)]
+async fn storage_starts_with_an_unreadable_range_of_unacknowledged_records() {
+    let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000; 5]).await.unwrap();
+    let acknowledged_blocks = fixture.expected.clone();
+    fixture.write_blocks([10_000; 90]).await.unwrap();
+    fixture.expected = acknowledged_blocks;
+    (13..200).for_each(|page_index| fixture.disk.add_bad_sector(BLOCK_FILE_NAME, page_index << 12).unwrap());
+    fixture.reopen_storage();
+    fixture.verify_blocks();
+    fixture.storage.release_unreadable_pages();
+    assert!(fixture.storage.compact_zones().unwrap());
+    fixture.write_blocks([10_000; 150]).await.unwrap();
+    fixture.reopen_storage();
+    fixture.verify_blocks();
 }
 
 /// Returns the header of zone 0 as it would be after the loss of every unsynced write.

@@ -18,6 +18,16 @@ pub struct Zone {
     pub written_bytes: u32,
 }
 
+/// Zone index and offset. With direct I/O, one unreadable sector fails the reads of all sectors in its page.
+#[derive(Default)]
+pub struct UnreadablePages(pub BTreeSet<(u32, u32)>);
+
+impl UnreadablePages {
+    pub fn contains_zone(&self, zone_index: u32) -> bool {
+        self.0.range((zone_index, 0)..(zone_index + 1, 0)).next().is_some()
+    }
+}
+
 pub struct ZoneTable {
     geometry: Geometry,
     /// The zones that the file has reached.
@@ -25,12 +35,21 @@ pub struct ZoneTable {
     free_indexes: BTreeSet<u32>,
     last_generation: u64,
     used_bytes: u64,
+    /// Those of the start, which may hide a block's last copy.
+    pub unreadable_pages: UnreadablePages,
 }
 
 impl ZoneTable {
     /// New zones get generations above `last_generation`.
     pub fn new(geometry: Geometry, last_generation: u64) -> Self {
-        Self { geometry, zones: Vec::new(), free_indexes: BTreeSet::new(), last_generation, used_bytes: 0 }
+        Self {
+            geometry,
+            zones: Vec::new(),
+            free_indexes: BTreeSet::new(),
+            last_generation,
+            used_bytes: 0,
+            unreadable_pages: UnreadablePages::default(),
+        }
     }
 
     pub fn count_zones(&self) -> u32 {
@@ -104,6 +123,7 @@ impl ZoneTable {
         assert_eq!(zone.live_bytes, 0, "a freed zone holds no indexed block (zone_index={zone_index})");
         zone.state = ZoneState::Free;
         self.free_indexes.insert(zone_index);
+        self.unreadable_pages.0.retain(|page| page.0 != zone_index);
     }
 
     /// Yields `(live_bytes, zone_index)`.
@@ -124,13 +144,19 @@ impl ZoneTable {
         } else {
             0
         };
-        match self.iterate_closed_zones().min() {
-            Some((0, _)) => self
-                .iterate_closed_zones()
+        let iterate_candidates =
+            || self.iterate_closed_zones().filter(|(live_bytes, _)| *live_bytes <= max_live_bytes);
+        let iterate_readable_candidates = || {
+            iterate_candidates().filter(|(_, zone_index)| !self.unreadable_pages.contains_zone(*zone_index))
+        };
+        match iterate_readable_candidates().min() {
+            Some((0, _)) => iterate_readable_candidates()
                 .filter_map(|(live_bytes, zone_index)| (live_bytes == 0).then_some(zone_index))
                 .collect(),
-            Some((live_bytes, zone_index)) if live_bytes <= max_live_bytes => vec![zone_index],
-            _ => Vec::new(),
+            Some((_, zone_index)) => vec![zone_index],
+            // The writer may be the repair of the hidden blocks.
+            None if is_writer_waiting => Vec::from_iter(iterate_candidates().min().map(|zone| zone.1)),
+            None => Vec::new(),
         }
     }
 }

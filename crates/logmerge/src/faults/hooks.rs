@@ -116,6 +116,10 @@ impl Disk for FaultyDisk {
         Ok(())
     }
 
+    fn link_file(&self, name: &str, new_name: &str) -> io::Result<()> {
+        self.disk.link_file(name, new_name)
+    }
+
     fn remove_file(&self, name: &str) -> io::Result<()> {
         self.open_files.write().remove(name);
         self.disk.remove_file(name)
