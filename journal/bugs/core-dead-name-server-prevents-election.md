@@ -7,6 +7,4 @@ A tester (a model) found it with `core/dead-name-server-prevents-election`: with
 **Fix.** `Resolver` runs one lookup for each name, which outlives the attempt that started it. A connection waits for it for 0.1 s, and then uses the previous addresses; so does one whose lookup fails.
 Using the previous addresses at once would be cheaper, but a name that was pointed at a new machine would then reach the old one once, and that connection could last.
 
-The same timeout covered all addresses of a name in turn, so a first address that dropped packets hid the second. Attempts now start 0.1 s apart.
-
-**Tests.** The scenario, and `connection_passes_over_a_silent_and_a_refusing_address`. **Cost.** None for numeric addresses, or while lookups are fast. A process's first connection to each peer still waits for the resolver.
+**Test.** The scenario. **Cost.** None for numeric addresses, or while lookups are fast. A process's first connection to each peer still waits for the resolver.

@@ -116,10 +116,6 @@ impl BlockedOperations {
         self.0.remove(&operation_id)
     }
 
-    pub fn list_ids(&self, is_selected: impl Fn(&OperationContext) -> bool) -> Vec<OperationId> {
-        self.0.iter().filter(|(_, context)| is_selected(context)).map(|(id, _)| *id).collect()
-    }
-
     pub fn find_oldest_pin_tick(&self) -> Option<u64> {
         self.0.values().filter_map(|context| context.pinned_tick).min()
     }

@@ -112,11 +112,18 @@ impl Command {
         }
     }
 
+    fn is_node(&self) -> bool {
+        matches!(
+            self,
+            Self::Server(_) | Self::ShardServer(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_)
+        )
+    }
+
     /// Tools report their own errors, and log only if `RUST_LOG` is set.
     fn get_log_filter(&self) -> &'static str {
         match self {
-            Self::Server(_) | Self::Store(_) | Self::Worker(_) | Self::Mount(_) => process::NODE_LOG_FILTER,
             Self::ShardServer(_) => process::SHARD_SERVER_LOG_FILTER,
+            _ if self.is_node() => process::NODE_LOG_FILTER,
             _ => "off",
         }
     }
@@ -155,8 +162,8 @@ impl Command {
 }
 
 fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<()> {
-    // A leader that is blocked in a log write could still send heartbeats, and so would not be replaced.
-    process::initialize_process(command.get_log_filter(), matches!(command, Command::Server(_)))?;
+    // A node logs under its locks. Blocked in a write, it would stop serving while some threads still answer its peers.
+    process::initialize_process(command.get_log_filter(), command.is_node())?;
     if matches!(command, Command::Mount(_)) {
         // Huge pages would round the heap of each of an idle mount's threads up to several MiB.
         rustix::thread::disable_transparent_huge_pages(true)?;
@@ -169,7 +176,12 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
     let thread_count = options.runtime_thread_count.map_or(default_thread_count, usize::from);
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
-    let result = runtime.block_on(command.run(&options));
+    let result = runtime.block_on(async {
+        if command.is_node() {
+            process::ignore_hangups()?;
+        }
+        command.run(&options).await
+    });
     // A blocking thread may be waiting for a disk or a mount that does not answer.
     std::mem::forget(runtime);
     result

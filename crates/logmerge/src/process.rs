@@ -41,6 +41,11 @@ pub fn initialize_process(default_log_filter: &str, has_log_thread: bool) -> io:
     Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)
 }
 
+/// Keeps the process running when its terminal closes, or a log rotation signals it. Tokio's handler outlasts its listener.
+pub fn ignore_hangups() -> io::Result<()> {
+    signal(SignalKind::hangup()).map(drop)
+}
+
 /// Returns a future that completes at the first SIGTERM or SIGINT after this call.
 pub fn watch_termination() -> io::Result<impl Future<Output = ()>> {
     let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);

@@ -53,6 +53,10 @@ pub(crate) struct GrantedPart {
 }
 
 impl Shards {
+    pub fn iter_waiting_operations(&self) -> impl Iterator<Item = OperationId> {
+        self.lock_waits.values().filter_map(|wait| Some(wait.operation.as_ref()?.0))
+    }
+
     /// Resumes the waiting operations that `is_satisfied` accepts.
     pub fn resume_operations(&mut self, is_satisfied: impl Fn(OperationId) -> bool) {
         self.lock_waits

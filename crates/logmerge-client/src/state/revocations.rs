@@ -2,6 +2,7 @@
 
 use logmerge_format::{InodeNumber, KeyRange};
 use logmerge_rpc::messages::{LockMode, Prefetch, Release, Revocation, ShardId};
+use logmerge_runtime::HashSet;
 
 use super::State;
 use crate::contexts::OperationContext;
@@ -218,10 +219,14 @@ impl State {
         is_selected: impl Fn(&LockView<'_>, &KeyRange) -> bool,
     ) {
         let view = self.get_lock_view();
-        let operation_ids = self.operations.list_ids(|OperationContext { locks, .. }| {
+        let is_satisfied = |OperationContext { locks, .. }: &OperationContext| {
             locks.iter().any(|(range, _)| is_selected(&view, range))
                 && locks.iter().all(|(range, mode)| view.is_lock_usable(range, *mode))
-        });
+        };
+        // Every attempt of an operation calls this, so it must not visit those that wait for something else.
+        let waiting_ids = self.shards.iter_waiting_operations();
+        let operation_ids =
+            HashSet::from_iter(waiting_ids.filter(|id| self.operations.get(*id).is_some_and(is_satisfied)));
         self.shards.resume_operations(|operation_id| operation_ids.contains(&operation_id));
     }
 }

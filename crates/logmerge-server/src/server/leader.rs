@@ -137,7 +137,11 @@ impl Leader {
     }
 
     pub fn record_store_report(&self, report: StoreReport, state: &ClusterState) {
-        self.sessions.reference_clock().record_store_time(report.store_id, report.wall_time_nanos);
+        self.sessions.reference_clock().record_store_time(
+            report.store_id,
+            report.wall_time_nanos,
+            state.cluster_map().store_addresses.len(),
+        );
         let ledger_version = state.ledger.version();
         let mut stores = self.store_health.lock();
         let health =

@@ -191,7 +191,7 @@ impl BlockClient {
         Err(failures)
     }
 
-    /// Returns whether no replica can return `block`. Fails unless one returns it or all answer.
+    /// Returns whether no replica can return `block`. Fails unless one returns it, or all answer from disks that work.
     pub async fn is_block_lost(&self, block: BlockRef) -> Result<bool, BlockError> {
         let placement = self.refresh_placement().await?;
         let replicas = placement.order_replicas(block.id.segment_id, 0);
@@ -202,6 +202,12 @@ impl BlockClient {
             if let Ok(StoreResponse::Blocks { results, .. }) = response {
                 if results.iter().any(|result| result.get_verified_contents(block).is_some()) {
                     return Ok(false);
+                } else if results.contains(&ReadResult::Unreadable) {
+                    result = Err(BlockError::Unavailable(format!(
+                        "a store that may hold the last copy of a block cannot read its disk; repair the disk, or start the \
+                         store on an empty data directory if it is lost (store_id={})",
+                        replica.store_id
+                    )));
                 }
             } else {
                 result = Err(BlockError::Unavailable(format!(
