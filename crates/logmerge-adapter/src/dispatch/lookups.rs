@@ -3,7 +3,9 @@
 use std::ffi::OsStr;
 use std::time::Duration;
 
-use logmerge_fs::{CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry};
+use logmerge_fs::{
+    Attributes, CheckedItem, Error, FileSystem, FileType, InodeNumber, InodeUse, Result, WalkEntry,
+};
 use logmerge_runtime::HashSet;
 
 use super::attribute_replies::AttributeReply;
@@ -12,6 +14,7 @@ use crate::lease::TtlGrant;
 use crate::names::directories::lookup_barrier::LookupGuard;
 use crate::names::directories::move_retries::wait_until;
 use crate::names::directories::moved_directories::{CachedDirectory, Revalidation};
+use crate::names::directories::submounts::is_revalidating;
 use crate::pages::cache::AttributeUse;
 use crate::port::{ALIAS_DIRECTORY, Call, KernelPath, build_placeholder_attributes};
 
@@ -142,6 +145,7 @@ impl MountState {
         &self,
         caller: &FileSystem,
         target: (InodeNumber, &OsStr),
+        cached_directory: Option<CachedDirectory>,
         result: &mut Result<WalkEntry>,
     ) -> bool {
         let (thread_id, item) = (caller.caller().id, CheckedItem::Entry(target.0, target.1));
@@ -164,12 +168,32 @@ impl MountState {
                 self.wait_for_creator(thread_id, entry.attributes.inode).await;
             }
             *result = replacement;
+        } else if !Box::pin(self.may_be_rename_target(thread_id, &found, cached_directory)).await {
+            return true;
         } else {
             let entries = [result.as_ref(), replacement.as_ref()].into_iter().flatten();
             self.directories
                 .extend_uses(entries.filter_map(|entry| Some(entry.directory_use.as_ref()?.inode())));
         }
         is_replaced
+    }
+
+    /// Whether the thread's LOOKUP, and its previous one, which has also `found` that inode, may be those of one rename. Any other
+    /// LOOKUP must succeed: after a failed revalidation, the kernel unhashes the dentry and detaches the mounts on it and below it.
+    async fn may_be_rename_target(
+        &self,
+        thread_id: u32,
+        found: &Attributes,
+        cached_directory: Option<CachedDirectory>,
+    ) -> bool {
+        if found.file_type != FileType::Directory {
+            return self.port.is_calling(thread_id, Call::Rename).await != Some(false);
+        }
+        // A directory has one dentry, which the locks of a rename keep at the source.
+        match cached_directory.filter(|cached| cached.directory == found.inode) {
+            Some(cached) => !is_revalidating(&*self.port, thread_id).await.unwrap_or(cached.has_name),
+            None => true,
+        }
     }
 
     async fn lookup_current_entry(
@@ -227,7 +251,8 @@ impl MountState {
                     Box::pin(self.read_current_entry(caller, parent, name, &mut has_waited)).await;
             }
         }
-        let needs_restart = !self.separate_rename_target(caller, (parent, name), &mut result).await;
+        let needs_restart =
+            !self.separate_rename_target(caller, (parent, name), cached_directory, &mut result).await;
         let found = result.as_ref().ok().map(|entry| &entry.attributes);
         let revalidation = match unhashed_directory {
             Some(_) => Revalidation::Other,

@@ -49,6 +49,7 @@ pub enum Call {
     Chown,
     /// One of the common calls that resolve a path and rename nothing, by an ordinary thread.
     PathLookup,
+    Rename,
     Sync,
     /// A `fallocate` with `FALLOC_FL_ZERO_RANGE`.
     ZeroRange,

@@ -42,6 +42,27 @@ const PATH_LOOKUP_CALL_NUMBERS: &[libc::c_long] = &[
     libc::SYS_mkdir,
 ];
 
+const RENAME_CALL_NUMBERS: &[libc::c_long] = &[
+    libc::SYS_renameat2,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_rename,
+    #[cfg(target_arch = "x86_64")]
+    libc::SYS_renameat,
+    // `rename`, `renameat` and `renameat2` of i386 programs, and then the last two of 32-bit Arm programs. On arm64, the first is
+    // also the native `renameat`. No other native call with one of these numbers resolves a path.
+    38,
+    302,
+    353,
+    329,
+    382,
+];
+
+/// Returns the value of the sysctl `fs.NAME`, or 0.
+fn read_file_system_setting(name: &str) -> u8 {
+    let text = std::fs::read_to_string(format!("/proc/sys/fs/{name}"));
+    text.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)
+}
+
 fn box_stack(stack: KernelFunctions) -> Box<dyn KernelStack> {
     Box::new(stack)
 }
@@ -120,19 +141,23 @@ impl Callers for LinuxPort {
     }
 
     async fn is_calling(&self, thread_id: u32, call: Call) -> Option<bool> {
-        Some(match call {
+        let numbers = match call {
             // Such a thread has the registers of its creator.
-            Call::PathLookup if self.is_io_worker(thread_id) || self.is_kernel_thread(thread_id) => {
+            Call::PathLookup | Call::Rename
+                if self.is_io_worker(thread_id) || self.is_kernel_thread(thread_id) =>
+            {
                 return None;
             }
-            Call::Chown | Call::PathLookup => {
-                let registers = self.read_call_registers(thread_id).await?;
-                let numbers = if call == Call::Chown { CHOWN_CALL_NUMBERS } else { PATH_LOOKUP_CALL_NUMBERS };
-                numbers.contains(&registers.split_whitespace().next()?.parse().ok()?)
+            Call::Chown => CHOWN_CALL_NUMBERS,
+            Call::PathLookup => PATH_LOOKUP_CALL_NUMBERS,
+            Call::Rename => RENAME_CALL_NUMBERS,
+            Call::Sync => return Some(matches!(SystemCall::read(thread_id).await.ok()?, SystemCall::Sync)),
+            Call::ZeroRange => {
+                return Some(matches!(SystemCall::read(thread_id).await.ok()?, SystemCall::ZeroRange));
             }
-            Call::Sync => matches!(SystemCall::read(thread_id).await.ok()?, SystemCall::Sync),
-            Call::ZeroRange => matches!(SystemCall::read(thread_id).await.ok()?, SystemCall::ZeroRange),
-        })
+        };
+        let registers = self.read_call_registers(thread_id).await?;
+        Some(numbers.contains(&registers.split_whitespace().next()?.parse().ok()?))
     }
 
     async fn read_call_registers(&self, thread_id: u32) -> Option<String> {

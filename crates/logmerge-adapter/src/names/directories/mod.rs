@@ -7,7 +7,7 @@ pub mod moved_directories;
 mod pruning;
 mod requested_moves;
 mod stale;
-mod submounts;
+pub mod submounts;
 mod working_directories;
 
 use std::sync::Arc;

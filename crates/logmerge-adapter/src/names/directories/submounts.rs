@@ -19,7 +19,7 @@ use crate::port::{Dentry, KernelPath, Port};
 const MIN_SCAN_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Whether the thread's LOOKUP is the revalidation of a dentry. `None` if its stack does not show that.
-async fn is_revalidating(port: &dyn Port, thread_id: u32) -> Option<bool> {
+pub async fn is_revalidating(port: &dyn Port, thread_id: u32) -> Option<bool> {
     Some(port.wait_for_lookup_stack(thread_id).await?.is_in(KernelPath::Revalidation))
 }
 
