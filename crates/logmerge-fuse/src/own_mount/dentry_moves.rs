@@ -6,10 +6,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use logmerge_adapter::DirectoryLocations;
 use logmerge_adapter::port::{Location, MoveError, RootPath};
 use logmerge_fs::{InodeNumber, MAX_NAME_BYTES};
-use rustix::fs::{AtFlags, CWD, Mode, OFlags, RenameFlags, StatxFlags, renameat_with};
+use rustix::fs::{RenameFlags, renameat_with};
 use rustix::io::Errno;
 use rustix::mount::{
     FsPickFlags, MountFlags, MountPropagationFlags, UnmountFlags, fsconfig_reconfigure, fsconfig_set_flag,
@@ -17,7 +16,6 @@ use rustix::mount::{
 };
 use rustix::thread::{UnshareFlags, unshare_unsafe};
 
-use super::dentry_paths::resolve_path;
 use super::{OwnMount, run_without_descriptors};
 
 const LOOKUP_RETRY_INTERVAL: Duration = Duration::from_millis(1);
@@ -28,8 +26,8 @@ fn get_thread_id() -> u32 {
 
 /// Returns when the kernel has applied the running renames in the parent of `path`. A revalidation takes no lock, so it could
 /// confirm a dentry that such a rename then moves away. The lookup of an invalid name takes the lock, and sends no message.
-fn wait_for_parent_lock(path: &Path) {
-    let _ = rustix::fs::lstat(path.with_file_name("_".repeat(MAX_NAME_BYTES + 1)));
+fn wait_for_parent_lock(own_mount: &OwnMount, root_path: &RootPath, path: &Path) {
+    let _ = own_mount.open_path(root_path, &path.with_file_name("_".repeat(MAX_NAME_BYTES + 1)));
 }
 
 /// Runs `call` in a mount namespace of its own, in which the mount is writable.
@@ -41,10 +39,7 @@ fn call_with_writable_mount(
 ) -> io::Result<()> {
     // SAFETY: no descriptor is unshared.
     unsafe { unshare_unsafe(UnshareFlags::NEWNS) }?;
-    let root = rustix::fs::open(resolve_path(root_path, Path::new("."))?, OFlags::PATH, Mode::empty())?;
-    if own_mount.identify_own_inode(&root, "") != Some(own_mount.root()) {
-        return Err(io::Error::other("the mount has moved"));
-    }
+    let root = own_mount.open_path(root_path, Path::new(""))?;
     let restoration = fspick(&root, "", FsPickFlags::FSPICK_EMPTY_PATH)?;
     fsconfig_set_flag(&restoration, "ro")?;
     // This fails for a mount of another namespace.
@@ -77,34 +72,38 @@ impl OwnMount {
 
     /// Looks up `path` on this process's own mount until the kernel has moved its dentry. Returns the inode that it names.
     pub async fn move_dentry(
-        &self,
+        self: &Arc<Self>,
         root_path: RootPath,
         path: PathBuf,
         timeout: Duration,
     ) -> Result<InodeNumber, MoveError> {
-        let (locations, deadline) = (self.locations.clone(), Instant::now() + timeout);
-        let repeat_lookup = move |locations: &DirectoryLocations, thread_id| loop {
-            let result = resolve_path(&root_path, &path).and_then(|path| {
-                wait_for_parent_lock(&path);
-                let flags = AtFlags::SYMLINK_NOFOLLOW | AtFlags::STATX_DONT_SYNC;
-                rustix::fs::statx(CWD, &path, flags, StatxFlags::INO)
-            });
+        let (state, deadline) = (self.clone(), Instant::now() + timeout);
+        let repeat_lookup = move |own_mount: &Self, thread_id| loop {
+            wait_for_parent_lock(own_mount, &root_path, &path);
+            let result = own_mount.open_path(&root_path, &path);
             if let Some(dentry) =
-                locations.finish_move_attempt(thread_id, !matches!(result, Err(Errno::STALE)))
+                own_mount.locations.finish_move_attempt(thread_id, !matches!(result, Err(Errno::STALE)))
             {
                 break Err(MoveError::Blocked(dentry));
             }
             match result {
                 Err(Errno::STALE) if Instant::now() < deadline => std::thread::sleep(LOOKUP_RETRY_INTERVAL),
-                Ok(status) => break Ok(InodeNumber(status.stx_ino)),
-                Err(Errno::NOENT) => break Err(MoveError::NotFound),
+                Ok(descriptor) => {
+                    break own_mount.identify_own_inode(descriptor, "").ok_or(MoveError::Failed);
+                }
+                Err(Errno::NOENT | Errno::NOTDIR) => break Err(MoveError::NotFound),
                 Err(_) => break Err(MoveError::Failed),
             }
         };
-        let lookup = tokio::spawn(run_without_descriptors(move || {
-            let thread_id = get_thread_id();
-            locations.run_as_move(thread_id, || repeat_lookup(&locations, thread_id))
-        }));
+        let lookup = tokio::spawn(async move {
+            // The state owns descriptors, so that thread must not drop the last reference.
+            let own_mount = state.clone();
+            run_without_descriptors(move || {
+                let thread_id = get_thread_id();
+                own_mount.locations.run_as_move(thread_id, || repeat_lookup(&own_mount, thread_id))
+            })
+            .await
+        });
         let Ok(Ok(Some(result))) = tokio::time::timeout(timeout, lookup).await else {
             return Err(MoveError::Failed);
         };
@@ -121,14 +120,10 @@ impl OwnMount {
             let open_parent = |parent| {
                 let path =
                     locations.get_relative_path(own_mount.root(), parent).ok_or(io::ErrorKind::NotFound)?;
-                let path = resolve_path(&root_path, &path)?.join(".");
-                let descriptor = rustix::fs::open(path, OFlags::PATH, Mode::empty())?;
-                // On another file system, the call would exchange files.
+                let descriptor = own_mount.open_path(&root_path, &path)?;
                 match own_mount.identify_own_inode(&descriptor, "") == Some(parent) {
                     true => Ok(descriptor),
-                    false => {
-                        Err(io::Error::other(format!("another mount covers the directory (inode={parent})")))
-                    }
+                    false => Err(io::Error::other(format!("the directory has moved (inode={parent})"))),
                 }
             };
             let open_and_exchange = || -> io::Result<()> {

@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use fuser::{INodeNo, ReplyEntry};
 use logmerge_adapter::DirectoryLocations;
-use logmerge_adapter::port::{ALIAS_DIRECTORY, GENERATION, InodeUse, build_placeholder_attributes};
+use logmerge_adapter::port::{ALIAS_DIRECTORY, GENERATION, InodeUse, RootPath, build_placeholder_attributes};
 use logmerge_adapter::sharded::Sharded;
 use logmerge_fs::{FileType, InodeNumber, MAX_NAME_BYTES};
 use logmerge_runtime::HashMap;
@@ -293,7 +293,14 @@ impl OwnMount {
         let descriptor = (self.list_walk_starts(caller_id)).find_map(|start| {
             self.extend_path(&start, inode).and_then(open_path).or_else(|| open_alias(start))
         });
+        let open_covered_directory = || {
+            let path = self.locations.get_relative_path(self.root, inode)?;
+            let root_path = RootPath::Covered(vec![self.list_start_paths(caller_id).next()?.0]);
+            let descriptor = self.open_path(&root_path, &path).ok()?;
+            (self.identify_own_inode(&descriptor, "")? == inode).then_some(descriptor)
+        };
         descriptor
+            .or_else(open_covered_directory)
             .or_else(|| alias_directory.is_none().then(|| open_path(self.find_mapping_path(inode)?))?)
             .ok_or_else(|| {
                 io::Error::other(format!("no path reaches the inode (inode={inode}, caller_id={caller_id})"))

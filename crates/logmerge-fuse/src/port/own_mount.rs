@@ -14,7 +14,6 @@ use logmerge_runtime::HashSet;
 use rustix::fs::AtFlags;
 
 use super::LinuxPort;
-use crate::own_mount::dentry_paths::resolve_path;
 use crate::own_mount::inode_calls::{
     get_reopening_path, raise_link_count, read_size, request_size, update_permissions,
 };
@@ -119,7 +118,7 @@ impl OwnMount for LinuxPort {
 
     async fn lookup_path(&self, root_path: RootPath, path: PathBuf, timeout: Duration) {
         let lookup = (self.own_mount.clone())
-            .run_own_thread(move |_, _| std::fs::symlink_metadata(resolve_path(&root_path, &path)?));
+            .run_own_thread(move |own_mount, _| Ok(own_mount.open_path(&root_path, &path).map(drop)?));
         let _ = tokio::time::timeout(timeout, tokio::spawn(lookup)).await;
     }
 

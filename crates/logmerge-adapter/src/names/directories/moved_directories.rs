@@ -464,14 +464,14 @@ impl DirectoryLocations {
     }
 
     pub fn get_generation(&self, attributes: &Attributes) -> u64 {
-        if attributes.file_type != FileType::Directory {
-            return GENERATION;
+        match attributes.file_type {
+            FileType::Directory => self.get_directory_generation(attributes.inode),
+            _ => GENERATION,
         }
-        self.0
-            .lock()
-            .references
-            .get(&attributes.inode)
-            .map_or(GENERATION, |references| references.removal_count)
+    }
+
+    pub fn get_directory_generation(&self, directory: InodeNumber) -> u64 {
+        self.0.lock().references.get(&directory).map_or(GENERATION, |references| references.removal_count)
     }
 
     /// Returns the path from `start` to `target` in the kernel's cache. It is empty if they are equal.

@@ -104,7 +104,7 @@ impl KernelDirectories {
                         tokio::time::sleep(lease / 10_000 * (1 << failure_count)).await;
                         failure_count += 1;
                     }
-                    // The path is unsearchable, or another mount covers it.
+                    // The path is unsearchable.
                     _ => break,
                 },
                 Err(error) if error.is_not_found() => tokio::time::sleep(POLL_INTERVAL).await,
