@@ -120,6 +120,6 @@ pub trait OwnMount {
     async fn list_working_directories(&self) -> HashSet<InodeNumber>;
     /// The inodes that have a descriptor in some process. `None` during the shutdown.
     async fn list_descriptor_inodes(&self) -> Option<HashSet<InodeNumber>>;
-    /// The mount points within this file system, relative to its root, in all mount namespaces. Blocks.
-    fn list_submount_paths(&self) -> Vec<PathBuf>;
+    /// The mount points within this file system, relative to its root, in all mount namespaces. `None` if they are unknown. Blocks.
+    fn list_submount_paths(&self) -> Option<Vec<PathBuf>>;
 }

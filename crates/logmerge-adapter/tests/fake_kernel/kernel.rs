@@ -138,7 +138,7 @@ implement_trait! {
     @async fn exchange_dentries(&self, _: [Location; 2]) -> io::Result<()>;
     @async fn list_working_directories(&self) -> HashSet<InodeNumber>;
     @async fn list_descriptor_inodes(&self) -> Option<HashSet<InodeNumber>>;
-    fn list_submount_paths(&self) -> Vec<PathBuf>;
+    fn list_submount_paths(&self) -> Option<Vec<PathBuf>>;
 }
 
 implement_trait! {

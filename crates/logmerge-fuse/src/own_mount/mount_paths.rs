@@ -74,8 +74,8 @@ fn read_complete_table(proc_directory: &File, process_name: &Path) -> io::Result
     Ok(read_mount_table(Path::new("thread-self")))
 }
 
-/// Returns one table for each mount namespace.
-fn read_namespace_tables() -> Vec<Vec<MountEntry>> {
+/// Returns one table for each mount namespace, or `None` if one is unreadable: its process has exited, or this one lacks `CAP_SYS_CHROOT`.
+fn read_namespace_tables() -> Option<Vec<Vec<MountEntry>>> {
     let mut namespaces = logmerge_runtime::HashSet::default();
     let mut process_paths =
         Vec::from_iter(std::iter::once(PathBuf::from("/proc/self")).chain(list_processes()));
@@ -85,15 +85,16 @@ fn read_namespace_tables() -> Vec<Vec<MountEntry>> {
         Vec::from_iter(process_paths.iter().skip(1).filter_map(|path| path.file_name().map(PathBuf::from)));
     let read_tables = move || {
         let proc_directory = File::open("/proc").ok()?;
-        Some(Vec::from_iter(
-            other_names.iter().filter_map(|name| read_complete_table(&proc_directory, name).ok()),
-        ))
+        other_names
+            .iter()
+            .map(|name| read_complete_table(&proc_directory, name).ok())
+            .collect::<Option<Vec<_>>>()
     };
-    let other_tables =
-        (process_paths.len() > 1).then(|| call_without_descriptors(read_tables)).flatten().flatten();
-    std::iter::once(read_mount_table(Path::new("/proc/self")))
-        .chain(other_tables.into_iter().flatten())
-        .collect()
+    let mut tables =
+        if process_paths.len() > 1 { call_without_descriptors(read_tables)?? } else { Vec::new() };
+    tables.push(read_mount_table(Path::new("/proc/self")));
+    // A table has at least the root.
+    tables.iter().all(|entries| !entries.is_empty()).then_some(tables)
 }
 
 /// Includes bind mounts.
@@ -133,9 +134,9 @@ impl OwnMount {
     }
 
     /// The mount points within this file system, relative to its root, in the mount namespaces of all processes.
-    pub fn list_submount_paths(&self) -> Vec<PathBuf> {
+    pub fn list_submount_paths(&self) -> Option<Vec<PathBuf>> {
         let mut paths = Vec::new();
-        for entries in read_namespace_tables() {
+        for entries in read_namespace_tables()? {
             for parent in entries.iter().filter(|entry| self.device.get() == Some(&entry.device)) {
                 let children = entries.iter().filter(|entry| entry.parent_id == parent.mount_id);
                 paths.extend(children.filter_map(|child| {
@@ -144,7 +145,7 @@ impl OwnMount {
                 }));
             }
         }
-        paths
+        Some(paths)
     }
 
     /// Returns a link to a file that is mapped by some process.

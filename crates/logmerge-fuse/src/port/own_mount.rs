@@ -148,7 +148,7 @@ impl OwnMount for LinuxPort {
         tokio::task::spawn_blocking(move || own_mount.list_descriptor_inodes()).await.ok()
     }
 
-    fn list_submount_paths(&self) -> Vec<PathBuf> {
+    fn list_submount_paths(&self) -> Option<Vec<PathBuf>> {
         self.own_mount.list_submount_paths()
     }
 }

@@ -67,13 +67,14 @@ impl KernelDirectories {
         }
     }
 
-    fn scan_submounts(&self) -> Vec<PathBuf> {
+    fn scan_submounts(&self) -> Option<Vec<PathBuf>> {
         let paths = self.port.list_submount_paths();
-        self.has_found_submounts.store(!paths.is_empty(), Ordering::SeqCst);
+        self.has_found_submounts
+            .store(paths.as_ref().is_none_or(|paths| !paths.is_empty()), Ordering::SeqCst);
         paths
     }
 
-    /// Whether `directory` is still in the mounted tree, and is or contains a mount point.
+    /// Whether `directory` is still in the mounted tree, and may be or contain a mount point.
     pub async fn has_submounts(self: &Arc<Self>, directory: InodeNumber) -> bool {
         if !self.is_linked(directory).await {
             return false;
@@ -86,7 +87,9 @@ impl KernelDirectories {
             // The dentry may move during the scan.
             locations.start_update(directory);
             let paths = state.scan_submounts();
-            let has_submounts = paths.iter().any(|path| locations.may_traverse(port.root(), path, directory));
+            let has_submounts = paths.is_none_or(|paths| {
+                paths.iter().any(|path| locations.may_traverse(port.root(), path, directory))
+            });
             locations.finish_update(directory);
             has_submounts
         });
