@@ -143,8 +143,9 @@ pub trait Callers {
         interval: Duration,
         condition: &(dyn Fn() -> bool + Sync),
     );
-    /// Probes once for each item. Ends when the thread has finished the path walk that it was in at the first probe.
-    fn probe_walk(&self, thread_id: u32) -> BoxStream<'static, ()>;
+    /// Probes once for each item. Ends when the thread has finished the path walks of the call that has `registers`, which are
+    /// from [`Self::read_call_registers`].
+    fn probe_walk(&self, thread_id: u32, registers: Option<String>) -> BoxStream<'static, ()>;
     /// Probes at each `interval` until the thread is exiting or has a fatal signal. An exiting thread sends no INTERRUPT.
     async fn wait_until_exiting(&self, thread_id: u32, interval: Duration);
 

@@ -167,7 +167,7 @@ implement_trait! {
     @async fn is_explicit_truncation(&self, _: u32, _: InodeNumber, _: u64) -> bool;
     @async fn copy_to_mapped_buffer(&self, _: u32, _: InodeNumber, _: u64, _: &[Bytes]) -> io::Result<()>;
     @async fn wait_for_progress(&self, _: u32, _: Progress, _: Duration, _: &(dyn Fn() -> bool + Sync));
-    fn probe_walk(&self, _: u32) -> BoxStream<'static, ()>;
+    fn probe_walk(&self, _: u32, _: Option<String>) -> BoxStream<'static, ()>;
     @async fn wait_until_exiting(&self, _: u32, _: Duration);
     @async fn boost_delayed_threads(&self, _: Vec<u32>);
     fn list_own_threads(&self) -> Vec<u32>;

@@ -161,8 +161,14 @@ impl Callers for LinuxPort {
     }
 
     async fn read_call_registers(&self, thread_id: u32) -> Option<String> {
-        SystemCall::read(thread_id).await.ok()?;
-        Some(process::read_thread_file(thread_id, "syscall"))
+        loop {
+            SystemCall::read(thread_id).await.ok()?;
+            // A signal can wake the thread between the two reads.
+            let registers = process::read_thread_file(thread_id, "syscall");
+            if !registers.starts_with("running") {
+                return Some(registers);
+            }
+        }
     }
 
     async fn read_lock_range(&self, thread_id: u32) -> LockRange {
@@ -222,9 +228,13 @@ impl Callers for LinuxPort {
         }
     }
 
-    fn probe_walk(&self, thread_id: u32) -> BoxStream<'static, ()> {
-        let run_probe = |mut probe: ProgressProbe| async move {
-            spawn_blocking(move || (!probe.has_finished_walk()).then_some(((), probe))).await.ok().flatten()
+    fn probe_walk(&self, thread_id: u32, registers: Option<String>) -> BoxStream<'static, ()> {
+        let run_probe = move |mut probe: ProgressProbe| {
+            let registers = registers.clone();
+            let task = spawn_blocking(move || {
+                (!probe.has_finished_walk(registers.as_deref())).then_some(((), probe))
+            });
+            async { task.await.ok().flatten() }
         };
         futures::stream::unfold(ProgressProbe::new(thread_id, Progress::AppliedReply), run_probe).boxed()
     }

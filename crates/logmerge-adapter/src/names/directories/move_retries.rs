@@ -127,9 +127,15 @@ impl KernelDirectories {
         }
     }
 
-    /// Releases the lock of the retry that `request_id` has started, when its system call has returned or after `duration`.
-    async fn release_after_retry(self: Arc<Self>, thread_id: u32, request_id: RequestId, duration: Duration) {
-        let (mut probe, start_time) = (self.port.probe_walk(thread_id), Instant::now());
+    /// Releases the lock of the retry that `request_id` has started, when its system call, which has `registers`, has returned or
+    /// after a lease.
+    async fn release_after_retry(
+        self: Arc<Self>,
+        thread_id: u32,
+        request_id: RequestId,
+        registers: Option<String>,
+    ) {
+        let (mut probe, start_time) = (self.port.probe_walk(thread_id, registers), Instant::now());
         loop {
             sleep(POLL_INTERVAL).await;
             let unfinished = probe.next().await;
@@ -141,7 +147,7 @@ impl KernelDirectories {
                     return drop(phases.remove(&thread_id));
                 }
                 (Some(Phase::Retrying(id, lock, _)), Some(())) if *id == request_id => {
-                    if start_time.elapsed() >= duration {
+                    if start_time.elapsed() >= self.file_system.environment().settings.lease {
                         tracing::warn!(
                             thread_id,
                             "a retried call is slow; other nodes may rename its directories again"
@@ -341,6 +347,7 @@ impl KernelDirectories {
         Failure { moved_directory, is_certain, renamed_directories }: Failure,
     ) {
         let lease = self.file_system.environment().settings.lease;
+        let registers = self.port.read_call_registers(thread_id).await;
         let acquire_lock = async {
             let lock = self.file_system.lock_moves_for_retry(&renamed_directories).await.ok()?;
             // A notification may have been lost with a leader, or answered early.
@@ -366,6 +373,6 @@ impl KernelDirectories {
         };
         self.pin_retry_lookups(thread_id);
         self.set_phase(thread_id, Phase::Retrying(request_id, lock, None));
-        tokio::spawn(self.clone().release_after_retry(thread_id, request_id, lease));
+        tokio::spawn(self.clone().release_after_retry(thread_id, request_id, registers));
     }
 }

@@ -1,6 +1,7 @@
 //! What `/proc` says about a thread. Each read costs 10 to 30 µs.
 //!
 //! Kernel function names, from `wchan` and `stack`, are hints: a name that is present is evidence, and a missing one is none.
+//! The exception is a complete stack without any of FUSE's functions, which the VFS calls through pointers.
 
 mod credentials;
 mod progress;
@@ -171,7 +172,11 @@ impl ThreadStatus {
     }
 
     pub fn is_runnable(&self) -> bool {
-        self.0.as_ref().is_some_and(|status| status.state.starts_with('R'))
+        self.has_state('R')
+    }
+
+    fn has_state(&self, state: char) -> bool {
+        self.0.as_ref().is_some_and(|status| status.state.starts_with(state))
     }
 
     fn count_sleeps(&self) -> Option<u64> {

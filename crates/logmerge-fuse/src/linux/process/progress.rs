@@ -6,7 +6,9 @@ use logmerge_adapter::port::Progress;
 use logmerge_runtime::HashSet;
 use procfs::process::{Process, Schedstat};
 
-use super::{KernelFunctions, SystemCall, ThreadStatistics, ThreadStatus, parse_thread_file};
+use super::{
+    KernelFunctions, SystemCall, ThreadStatistics, ThreadStatus, parse_thread_file, read_thread_file,
+};
 
 /// In clock ticks. CPU times are rounded down, so a rise of the sum of two by this much is at least one whole tick.
 const MIN_PROGRESS_TICKS: u64 = 3;
@@ -15,67 +17,53 @@ const MIN_CPU_TIME: Duration = Duration::from_millis(1);
 const RUNNABLE_POLL_INTERVAL: Duration = Duration::from_micros(250);
 /// Parts of the names of the kernel functions in which a thread waits for a page.
 const PAGE_WAIT_FUNCTIONS: &[&str] = &["folio_wait", "folio_lock", "wait_on_page", "lock_page"];
-/// The same for the locks that a thread takes before it calls a file system, and for the end of a `vfork`.
-const LOCK_WAIT_FUNCTIONS: &[&str] = &[
-    "lock_rename",
-    "lock_two",
-    "start_dirop",
-    "start_renaming",
-    "do_unlinkat",
-    "do_rmdir",
-    "do_truncate",
-    "filename_",
-    "vfs_",
-    "walk_component",
-    "lookup_slow",
-    "lookup_open",
-    "d_alloc_parallel",
-    "open_last_lookups",
-    "path_openat",
-    "iterate_dir",
-    "chmod_common",
-    "chown_common",
-    "fdget_pos",
-    "write_iter",
-    "fuse_dio_lock",
-    "fuse_flush",
-    "fuse_fsync",
-    "fuse_dir_fsync",
-    "fuse_file_llseek",
-    "fuse_file_fallocate",
-    "fuse_copy_file_range",
-    "kernel_clone",
-    "vfork",
-];
-/// The same for the interruptible sleeps of an idle thread.
-const IDLE_FUNCTIONS: &[&str] = &[
-    "nanosleep",
-    "futex",
-    "pipe_",
-    "poll",
-    "select",
-    "do_wait",
-    "sigsuspend",
-    "sigtimedwait",
-    "pause",
-    "wait_woken",
-    "unix_",
-];
+/// The frames of FUSE, which applies each reply, and of what the VFS does between a RENAME or RMDIR and the change of its dentries.
+const REPLY_FRAMES: &[&str] = &["fuse_", "detach_mounts", "shrink_dcache_parent"];
+/// `/proc` omits the outer frames of a deeper stack.
+const MAX_FRAME_COUNT: usize = 64;
+
+/// Returns the complete stack of a thread that has slept in `state` throughout the call.
+fn read_sleeping_stack(thread_id: u32, state: char) -> Option<KernelFunctions> {
+    let count_sleeps = || {
+        let status = ThreadStatus::read(thread_id);
+        status.count_sleeps().filter(|_| status.has_state(state))
+    };
+    let (sleep_count, stack) = (count_sleeps()?, read_thread_file(thread_id, "stack"));
+    // A thread sets its state while it is still on its CPU, which makes its stack incomplete. This fails until it has left.
+    SystemCall::try_read(thread_id)?.ok()?;
+    let is_complete = (1..MAX_FRAME_COUNT).contains(&stack.lines().count());
+    (is_complete && count_sleeps()? == sleep_count).then_some(KernelFunctions(stack))
+}
+
+/// Whether the `stack` of an uninterruptible sleep shows that its thread has made `progress` since an earlier reply.
+fn shows_progress(stack: &KernelFunctions, progress: Progress) -> bool {
+    let innermost = KernelFunctions(stack.0.lines().take(1).collect());
+    if !stack.contains_any(REPLY_FRAMES) || innermost.contains_any(&[" request_wait_answer"]) {
+        return true;
+    }
+    let is_page_wait =
+        innermost.contains_any(PAGE_WAIT_FUNCTIONS) || stack.contains_any(&["invalidate_inode_pages2"]);
+    // FUSE itself sleeps only before a request. After a reply it calls the allocator and the caches, which may sleep.
+    let precedes_request = !is_page_wait && innermost.contains_any(&["fuse_"]);
+    match progress {
+        Progress::AppliedResize => precedes_request,
+        // The kernel stores a reply before it waits for a page or accesses the caller's memory.
+        Progress::AppliedReply => {
+            precedes_request || is_page_wait || stack.contains_any(&[" handle_mm_fault"])
+        }
+    }
+}
 
 /// Finds out whether a thread has applied a reply that was written before the first call.
 pub struct ProgressProbe {
     thread_id: u32,
     first_cpu_ticks: Option<u64>,
-    includes_page_waits: bool,
+    progress: Progress,
 }
 
 impl ProgressProbe {
     pub fn new(thread_id: u32, progress: Progress) -> Self {
-        Self {
-            thread_id,
-            first_cpu_ticks: None,
-            includes_page_waits: matches!(progress, Progress::AppliedResize),
-        }
+        Self { thread_id, first_cpu_ticks: None, progress }
     }
 
     fn has_exited_or_used_cpu(&mut self, statistics: &ThreadStatistics) -> bool {
@@ -87,13 +75,25 @@ impl ProgressProbe {
         }
     }
 
-    /// Whether the thread has finished the path walk that it was in at the first call. A walk needs only microseconds of CPU
-    /// time, and sleeps interruptibly only for a reply.
-    pub fn has_finished_walk(&mut self) -> bool {
-        let statistics = ThreadStatistics::read(self.thread_id);
+    /// Whether the thread has finished the path walks of the system call that has `registers`. A walk needs only microseconds of
+    /// CPU time, and sleeps interruptibly only for a reply.
+    pub fn has_finished_walk(&mut self, registers: Option<&str>) -> bool {
+        let (thread_id, statistics) = (self.thread_id, ThreadStatistics::read(self.thread_id));
+        let is_in_other_call = |registers| {
+            let current = read_thread_file(thread_id, "syscall");
+            !current.is_empty() && !current.starts_with("running") && current != registers
+        };
         self.has_exited_or_used_cpu(&statistics)
-            || matches!(statistics.get_state(), Some('T' | 't' | 'Z'))
-            || KernelFunctions::read_wait_channel(self.thread_id).contains_any(IDLE_FUNCTIONS)
+            || match statistics.get_state() {
+                None | Some('R') => false,
+                Some('D') => registers.is_some_and(is_in_other_call),
+                Some('S') => {
+                    registers.is_some_and(is_in_other_call)
+                        || read_sleeping_stack(self.thread_id, 'S')
+                            .is_some_and(|stack| !stack.contains_any(REPLY_FRAMES))
+                }
+                Some(_) => true,
+            }
     }
 
     /// From the reply until it is applied, the thread is runnable or in an uninterruptible sleep, and it needs only
@@ -109,12 +109,11 @@ impl ProgressProbe {
     }
 
     fn is_in_later_wait(&self) -> bool {
-        let function = KernelFunctions::read_wait_channel(self.thread_id);
         let is_in_other_call = || {
             matches!(SystemCall::try_read(self.thread_id), Some(Ok(SystemCall::Write(_) | SystemCall::Flush)))
         };
-        function.contains_any(LOCK_WAIT_FUNCTIONS)
-            || !self.includes_page_waits && (function.contains_any(PAGE_WAIT_FUNCTIONS) || is_in_other_call())
+        read_sleeping_stack(self.thread_id, 'D').is_some_and(|stack| shows_progress(&stack, self.progress))
+            || matches!(self.progress, Progress::AppliedReply) && is_in_other_call()
     }
 }
 
@@ -190,7 +189,7 @@ struct RunnableThread {
 impl RunnableThread {
     fn read(thread_id: u32) -> Option<Self> {
         // Parsing the status of each sleeping thread would triple the time of a scan.
-        super::read_thread_file(thread_id, "status").contains("\nState:\tR").then_some(())?;
+        read_thread_file(thread_id, "status").contains("\nState:\tR").then_some(())?;
         let nanoseconds =
             parse_thread_file::<Schedstat>(thread_id, "schedstat").map(|stat| stat.sum_exec_runtime);
         Some(Self {
@@ -242,5 +241,32 @@ impl RunnableThreads {
 
     pub fn list_ids(&self) -> Vec<u32> {
         self.0.iter().map(|thread| thread.thread_id).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_sleep_during_the_application_of_a_reply_shows_no_progress() {
+        for (functions, expected) in [
+            ("percpu_rwsem_wait mnt_want_write path_openat", [true, true]),
+            ("rpc_wait_bit_killable nfs_rename vfs_rename", [true, true]),
+            ("folio_wait_bit_common filemap_read ext4_file_read_iter", [true, true]),
+            ("request_wait_answer __fuse_simple_request fuse_lookup", [true, true]),
+            ("__fuse_copy_file_range fuse_copy_file_range vfs_copy_file_range", [true, true]),
+            ("folio_wait_bit_common truncate_pagecache fuse_do_setattr", [true, false]),
+            ("fuse_launder_folio invalidate_inode_pages2_range fuse_change_attributes", [true, false]),
+            ("percpu_rwsem_wait ext4_page_mkwrite handle_mm_fault fuse_file_read_iter", [true, false]),
+            ("reclaim_throttle try_to_free_pages iget5_locked fuse_iget fuse_lookup", [false, false]),
+            ("synchronize_rcu_expedited __detach_mounts vfs_rename", [false, false]),
+        ] {
+            let stack =
+                KernelFunctions(functions.split(' ').map(|name| format!("[<0>] {name}+0x1/0x2\n")).collect());
+            let actual = [Progress::AppliedReply, Progress::AppliedResize]
+                .map(|progress| shows_progress(&stack, progress));
+            assert_eq!(actual, expected, "functions={functions}");
+        }
     }
 }
