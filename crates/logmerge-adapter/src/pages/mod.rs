@@ -35,6 +35,8 @@ struct OpenFile {
     uses_page_cache: bool,
     is_appending: bool,
     is_executing: bool,
+    /// Whether an append may have moved the file position to an unbounded size.
+    has_unbounded_position: AtomicBool,
     opener_id: u32,
 }
 

@@ -91,7 +91,19 @@ impl OpenFiles {
         // The FLUSH of a writable handle reports its lost writes.
         let mode = OpenMode { uses_direct_io: !uses_page_cache, keeps_pages, omits_flush: !is_writable };
         let is_executing = has_flag(flags, FMODE_EXEC);
-        Ok((OpenFile { cache, file, uses_page_cache, is_appending, is_executing, opener_id }, mode))
+        let has_unbounded_position = false.into();
+        Ok((
+            OpenFile {
+                cache,
+                file,
+                uses_page_cache,
+                is_appending,
+                is_executing,
+                has_unbounded_position,
+                opener_id,
+            },
+            mode,
+        ))
     }
 
     /// `attributes` were read after `file` was opened.

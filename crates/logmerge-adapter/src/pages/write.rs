@@ -5,11 +5,12 @@
 //! kernel's. Otherwise the sender's system call decides, and if that is unknown, the write fails without effect.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use logmerge_fs::{Error, FileSystem, InodeNumber, LockMode, Result, WriteMode, WritePosition};
 
-use super::OpenFiles;
 use super::writebacks::Writeback;
+use super::{OpenFile, OpenFiles};
 use crate::pages::cache::{ChangeKind, FileChange, is_unbounded_offset, may_be_split_write};
 use crate::port::{WriteOrigin, WriteRequest};
 
@@ -63,7 +64,7 @@ impl OpenFiles {
             let position = match position.take() {
                 Some(position) => position,
                 None => {
-                    Box::pin(self.resolve_position(file_system, inode, &request, &change, is_outdated))
+                    Box::pin(self.resolve_position(file_system, &open_file, &request, &change, is_outdated))
                         .await?
                 }
             };
@@ -101,6 +102,9 @@ impl OpenFiles {
             }
         };
 
+        if true_offset != request.offset && is_unbounded_offset(request.offset) {
+            open_file.has_unbounded_position.store(true, Ordering::SeqCst);
+        }
         if !may_continue {
             change.finish_split_write();
         }
@@ -118,7 +122,7 @@ impl OpenFiles {
     async fn resolve_position(
         &self,
         file_system: &FileSystem,
-        inode: InodeNumber,
+        open_file: &OpenFile,
         request: &WriteRequest,
         change: &FileChange,
         is_outdated: bool,
@@ -127,9 +131,16 @@ impl OpenFiles {
         if is_appending && is_unbounded_offset(offset) {
             return Ok(WritePosition::End);
         }
-        match self.port.identify_write(file_system.caller().id, inode, request.open_flags).await {
+        match self
+            .port
+            .identify_write(file_system.caller().id, open_file.file.inode(), request.open_flags)
+            .await
+        {
             WriteOrigin::Offset => Ok(WritePosition::Offset(offset)),
             WriteOrigin::Append => Ok(WritePosition::End),
+            WriteOrigin::Position if !open_file.has_unbounded_position.load(Ordering::SeqCst) => {
+                Ok(WritePosition::Offset(offset))
+            }
             // That includes the file position after such an append.
             _ if is_unbounded_offset(offset) => Ok(WritePosition::End),
             WriteOrigin::Position => Ok(WritePosition::Offset(offset)),
