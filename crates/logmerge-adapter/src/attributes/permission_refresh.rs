@@ -134,6 +134,11 @@ impl KernelPermissions {
         reply.is_unconfirmed().then_some(refresh)
     }
 
+    /// Records the attributes of a reply, and returns whether that must wait for a refresh.
+    pub fn needs_refresh(&self, attributes: &Attributes) -> bool {
+        self.record_reply(attributes).is_some() || self.get_local_refresh(attributes.inode).is_some()
+    }
+
     /// If `inode` has left the table, makes its next reply start a refresh.
     pub fn track_inode(&self, inode: InodeNumber) {
         self.update_inode(inode, None, |_| ());

@@ -6,6 +6,7 @@ use logmerge_fs::{AttributeAnswers, Attributes, CheckedItem, FileSystem, FileTyp
 
 use super::state::MountState;
 use crate::lease::{ReadTicket, TtlGrant};
+use crate::names::directories::submounts::is_revalidating;
 use crate::pages::cache::{AttributeUse, RequestGuard};
 use crate::port::{CancellableReply, FileHandle, KernelPath, RequestId};
 
@@ -170,7 +171,13 @@ impl MountState {
             .await;
         }
         self.attributes.prune_evicted_owners();
-        if is_reachable {
+        // The kernel sends no FORGET if it evicts only the dentry, as it does for a directory with an inotify watch.
+        let is_creating_dentry = usage == AttributeUse::Lookup
+            && is_reachable
+            && reply.attributes.file_type == FileType::Directory
+            && self.attributes.permissions.needs_refresh(&reply.attributes)
+            && Box::pin(is_revalidating(&*self.port, thread_id)).await == Some(false);
+        if is_reachable && !is_creating_dentry {
             self.attributes.refresh_permissions(thread_id, &reply.attributes, true).await;
         } else {
             // The GETATTR of the next permission check runs the refresh.
