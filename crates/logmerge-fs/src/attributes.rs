@@ -18,6 +18,19 @@ use crate::{AttributeChanges, Attributes, FileSystem, FileType, Result, TimeChan
 /// An operation can declare about 3,000 locks. It would request each further one alone, and then run again from its start.
 const PREFETCH_BATCH_COUNT: usize = 1024;
 
+/// Whether a program with `mode` would run as its owner or group.
+fn is_setid(mode: u32) -> bool {
+    const SETGID_BITS: u32 = libc::S_ISGID | libc::S_IXGRP;
+    mode & libc::S_ISUID != 0 || mode & SETGID_BITS == SETGID_BITS
+}
+
+impl Attributes {
+    /// Whether a program with these permissions would run as its owner or group.
+    pub fn is_setid(&self) -> bool {
+        is_setid(self.permissions)
+    }
+}
+
 impl FileSystem {
     /// Returns the attributes of `name` in `parent`.
     pub async fn lookup(&self, parent: InodeNumber, name: impl AsRef<OsStr>) -> Result<Attributes> {
@@ -93,11 +106,15 @@ impl FileSystem {
             if inode.has_flag(InodeValue::TRUNCATION_PENDING) {
                 return Ok(None);
             }
-            let old_owner = (inode.value.uid, inode.value.gid);
+            let (old_owner, was_setid) = ((inode.value.uid, inode.value.gid), is_setid(inode.value.mode));
             let output = modify(operation, &mut inode)?;
             inode.store(operation)?;
             let is_truncating = inode.has_flag(InodeValue::TRUNCATION_PENDING);
-            let announces_owner = old_owner != (inode.value.uid, inode.value.gid)
+            let changes_owner = old_owner != (inode.value.uid, inode.value.gid);
+            // A kernel also checks the source of a hard link against its copy of the set-id bits, without a request.
+            let changes_setid =
+                inode.file_type == FileType::Regular && was_setid != is_setid(inode.value.mode);
+            let announces_owner = (changes_owner || changes_setid)
                 && match inode.file_type {
                     FileType::Regular => operation.may_be_open_elsewhere(number),
                     FileType::Directory | FileType::Fifo => operation.may_be_shared(number),
@@ -107,10 +124,12 @@ impl FileSystem {
             if announces_owner {
                 operation.declare_announced_change();
             }
-            Ok(Some((output, is_truncating, announces_owner, operation.get_transaction())))
+            // The recipients need the file's lock, which a mount keeps until its change of the contents has returned.
+            let awaits_announcement = announces_owner.then_some(changes_owner || !inode.has_cleared_setid);
+            Ok(Some((output, is_truncating, awaits_announcement, operation.get_transaction())))
         };
         loop {
-            let Some((output, is_truncating, announces_owner, transaction)) =
+            let Some((output, is_truncating, awaits_announcement, transaction)) =
                 self.run_change(&[number], try_modify).await?
             else {
                 let _ = Box::pin(reclaim_inode(&self.shared.client, number)).await?;
@@ -119,8 +138,10 @@ impl FileSystem {
             if let Some(handle) = handle {
                 handle.record_change(transaction);
             }
-            if announces_owner {
-                Box::pin(self.shared.client.announce_owner_change(number)).await;
+            match awaits_announcement {
+                Some(true) => Box::pin(self.shared.client.announce_owner_change(number)).await,
+                Some(false) => self.shared.client.start_owner_announcement(number),
+                None => {}
             }
             if is_truncating {
                 self.finish_cleanup(Cleanup::MoreChunks(number)).await;
@@ -199,5 +220,6 @@ impl Inode {
             && (mode & libc::S_IXGRP != 0 || !caller.may_keep_setgid(self, self.value.gid));
         let setgid = if clears_setgid { libc::S_ISGID } else { 0 };
         self.value.mode &= !(libc::S_ISUID | setgid);
+        self.has_cleared_setid = self.value.mode != mode;
     }
 }

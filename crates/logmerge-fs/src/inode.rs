@@ -30,6 +30,8 @@ pub(crate) struct Inode {
     pub number: InodeNumber,
     pub file_type: FileType,
     pub value: InodeValue,
+    /// Whether this operation has cleared the set-id bits as a side effect.
+    pub has_cleared_setid: bool,
     has_orphan_item: bool,
 }
 
@@ -52,7 +54,7 @@ impl Inode {
             ctime: now,
             ..InodeValue::default()
         };
-        Self { number, file_type, value, has_orphan_item: false }
+        Self { number, file_type, value, has_cleared_setid: false, has_orphan_item: false }
     }
 
     /// Returns the stored inode, even if its deletion has begun.
@@ -63,7 +65,7 @@ impl Inode {
     pub fn decode(number: InodeNumber, bytes: &[u8]) -> Result<Self> {
         let value = InodeValue::decode(bytes)?;
         let file_type = parse_file_type(number, (value.mode >> 12) as u8)?;
-        let mut inode = Self { number, file_type, value, has_orphan_item: false };
+        let mut inode = Self { number, file_type, value, has_cleared_setid: false, has_orphan_item: false };
         inode.has_orphan_item = inode.needs_orphan_item();
         Ok(inode)
     }

@@ -5,7 +5,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use logmerge_fs::{
-    Attributes, Error, ErrorKind, FileSystem, FileType, InodeNumber, RenameMode, RenameOutcome,
+    Attributes, Caller, Error, ErrorKind, FileSystem, FileType, InodeNumber, RenameMode, RenameOutcome,
     RenameRequest, Result,
 };
 
@@ -152,11 +152,27 @@ impl MountState {
     ) -> Result<AssignmentReply> {
         self.write_back_files([inode]).await;
         let link = async {
+            Box::pin(self.check_link_source(caller, inode)).await?;
             let attributes = caller.link(inode, parent, name).await?;
             self.names.retained_inodes.retain_if_fifo(caller, &attributes).await;
             Ok(attributes)
         };
         self.add_link(caller, request_id, pin!(link)).await
+    }
+
+    /// Applies `fs.protected_hardlinks` to the set-id bits. The kernel uses its copy of them, which no announcement updates for an
+    /// `O_PATH` descriptor.
+    async fn check_link_source(&self, caller: &FileSystem, inode: InodeNumber) -> Result<()> {
+        let Caller { id: thread_id, uid } = caller.caller();
+        if uid == 0 {
+            return Ok(());
+        }
+        let (attributes, _) = caller.get_attributes_for_walk(inode, false).await?;
+        let is_refused = attributes.is_setid()
+            && attributes.uid != uid
+            && !self.port.read_status(thread_id).has_cap_fowner
+            && self.port.are_hard_links_protected();
+        if is_refused { Err(Error::from_errno(libc::EPERM)) } else { Ok(()) }
     }
 
     /// Runs an operation that removes a name. The last two arguments are those of [`Self::replace_not_found_error`].

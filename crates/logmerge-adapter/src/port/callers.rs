@@ -107,6 +107,8 @@ pub trait Callers {
     fn read_file_size_limit(&self, thread_id: u32) -> Option<u64>;
     /// The value of `fs.protected_regular`. See `proc_sys_fs(5)`.
     fn read_protection_level(&self) -> u8;
+    /// Whether `fs.protected_hardlinks` is set.
+    fn are_hard_links_protected(&self) -> bool;
     fn send_signal(&self, thread_id: u32, signal: i32);
 
     /// May return `None` while the thread is still on its CPU.

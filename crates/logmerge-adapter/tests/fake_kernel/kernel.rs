@@ -157,6 +157,7 @@ implement_trait! {
     fn is_sleeping_uninterruptibly(&self, _: u32) -> bool;
     fn is_umount_program(&self, _: u32) -> bool;
     fn read_file_size_limit(&self, _: u32) -> Option<u64>;
+    fn are_hard_links_protected(&self) -> bool;
     fn read_protection_level(&self) -> u8;
     fn send_signal(&self, _: u32, _: i32);
     @async fn is_calling(&self, _: u32, _: Call) -> Option<bool> = None;

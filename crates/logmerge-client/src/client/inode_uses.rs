@@ -80,6 +80,11 @@ impl Client {
         let answer = self.shared.state.lock().get_use_protocol().announce_change(inode, InodeChange::Owner);
         self.shared.wait_for_announcement(answer).await
     }
+
+    /// Like [`Self::announce_owner_change`], without the wait.
+    pub fn start_owner_announcement(&self, inode: InodeNumber) {
+        drop(self.shared.state.lock().get_use_protocol().announce_change(inode, InodeChange::Owner));
+    }
 }
 
 impl Shared {

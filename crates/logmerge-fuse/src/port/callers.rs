@@ -116,8 +116,11 @@ impl Callers for LinuxPort {
     }
 
     fn read_protection_level(&self) -> u8 {
-        let text = std::fs::read_to_string("/proc/sys/fs/protected_regular");
-        text.ok().and_then(|text| text.trim().parse().ok()).unwrap_or(0)
+        read_file_system_setting("protected_regular")
+    }
+
+    fn are_hard_links_protected(&self) -> bool {
+        read_file_system_setting("protected_hardlinks") != 0
     }
 
     fn send_signal(&self, thread_id: u32, signal: i32) {
