@@ -1,7 +1,7 @@
 //! The requests of `logmerge snapshot`. Each fails with a clear error in a cluster of an earlier version.
 
 use anyhow::{Context, bail, ensure};
-use logmerge_format::{NodeRef, SnapshotId, Version};
+use logmerge_format::{BlockRef, NodeRef, SnapshotId, Version};
 use logmerge_rpc::messages::{
     ServerRequest, ServerResponse, SnapshotInfo, SnapshotList, SnapshotRequest, SnapshotResponse,
     SnapshotSchedule, SnapshotTree, check_schedule_name, check_snapshot_name,
@@ -74,6 +74,32 @@ impl AdminClient {
             ensure!(schedules.iter().any(|other| other.name == name), "no such schedule (name={name:?})");
         }
         self.send_snapshot_request(SnapshotRequest::SetSchedule { name: name.to_owned(), schedule }).await?;
+        Ok(())
+    }
+
+    /// Also answers in a cluster of an earlier version.
+    pub async fn has_retained_blocks(&self) -> anyhow::Result<bool> {
+        Ok(self.fetch_cluster_version().await? >= Version::SNAPSHOTS && self.list_snapshots().await?.retained_bytes > 0)
+    }
+
+    pub async fn check_revival_support(&self) -> anyhow::Result<()> {
+        let version = self.fetch_cluster_version().await?;
+        ensure!(
+            version >= Version::BLOCK_REVIVAL,
+            "a discard beside snapshots needs cluster version {}; run `logmerge upgrade finalize` first (cluster_version={version})",
+            Version::BLOCK_REVIVAL
+        );
+        Ok(())
+    }
+
+    /// Makes `blocks`, which files reference although only snapshots had them, part of the file system again.
+    pub async fn revive_blocks(&self, blocks: &[BlockRef]) -> anyhow::Result<()> {
+        /// Commits queue behind the command.
+        const BLOCKS_PER_REQUEST: usize = 4096;
+        for batch in blocks.chunks(BLOCKS_PER_REQUEST) {
+            self.check_revival_support().await?;
+            self.send_snapshot_request(SnapshotRequest::ReviveBlocks(batch.to_vec())).await?;
+        }
         Ok(())
     }
 

@@ -34,6 +34,8 @@ impl Version {
     pub const SNAPSHOTS: Self = Self(5);
     /// A server passes on only the addresses that its own file has, and a new generation overrides those of the stores.
     pub const CONFIRMED_ADDRESSES: Self = Self(6);
+    /// A discard makes the retained blocks that files reference current again.
+    pub const BLOCK_REVIVAL: Self = Self(6);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(6);
 

@@ -7,11 +7,12 @@
 //! 3. A freed block that some snapshot has is **retained**: it stays live, and joins the **dead list** of the newest such snapshot.
 //!    The other live blocks are **current**.
 //! 4. The entries of a deleted snapshot's dead list pass to its predecessor if that has their blocks, and are freed otherwise.
+//! 5. The discard of a lost log node can undo the change that has freed a block. That block is then **revived**: it is current again.
 
 use std::sync::Arc;
 
 use imbl::{OrdMap, OrdSet};
-use logmerge_format::{BlockId, SegmentId, SnapshotId};
+use logmerge_format::{BlockId, BlockRef, SegmentId, SnapshotId};
 use logmerge_rpc::messages::SegmentKind;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
@@ -255,6 +256,32 @@ impl Retention {
         });
         entries[index].1.add_blocks(blocks);
         entries[index].1.indexes.optimize();
+    }
+
+    /// Makes `block` current if it is a retained data block. It keeps its birth, so every snapshot since then has it.
+    pub fn revive_block(&mut self, block: BlockRef) {
+        let BlockId { segment_id, block_index } = block.id;
+        if !self.is_retained(block.id) || self.segments[&segment_id].kind != SegmentKind::Data {
+            return;
+        }
+        let entries = &mut Arc::make_mut(&mut self.segments[&segment_id]).entries;
+        let position = entries.iter().position(|(_, blocks)| blocks.indexes.contains(block_index));
+        let entry_index = position.expect("the block is retained");
+        let (range, blocks) = &mut entries[entry_index];
+        blocks.indexes.remove(block_index);
+        // The length of leaked blocks is not verified.
+        let max_bytes = if blocks.indexes.is_empty() { u64::MAX } else { block.length_bytes.into() };
+        let (range, length_bytes) = (*range, blocks.length_bytes.min(max_bytes));
+        blocks.length_bytes -= length_bytes;
+        entries.retain(|(_, blocks)| !blocks.indexes.is_empty());
+        if entries.iter().all(|(other, _)| other.last_id != range.last_id) {
+            self.dead_lists.remove(&(range.last_id, segment_id));
+        }
+        if entries.is_empty() {
+            self.segments.remove(&segment_id);
+        }
+        let revived = BlockSet { indexes: [block_index].into(), length_bytes };
+        self.update_totals(SegmentKind::Data, range, &revived, u64::strict_sub);
     }
 
     /// Takes one segment from the dead list of a deleted snapshot. Returns its blocks that no snapshot has, which may be none.

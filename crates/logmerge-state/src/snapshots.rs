@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use logmerge_format::{HybridTime, SnapshotId, Version};
+use logmerge_format::{BlockRef, HybridTime, SnapshotId, VariantSince, Version};
 use logmerge_rpc::messages::{MissingClient, SnapshotInfo, SnapshotSchedule, SnapshotTree};
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +26,9 @@ pub enum SnapshotCommand {
         name: String,
         schedule: Option<SnapshotSchedule>,
     },
+    /// Makes retained data blocks current again, and ignores other blocks.
+    #[serde(with = "VariantSince::<6>")]
+    ReviveBlocks(Vec<BlockRef>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -47,6 +50,13 @@ pub struct Snapshot {
     /// The stored bytes of the main tree and the log trees at its creation. 0 if the previous snapshot has the same cut.
     pub input_bytes: u64,
     pub lacks_discarded_metadata: bool,
+}
+
+impl Snapshot {
+    /// Whether it can be read, and has no known damage.
+    pub fn is_intact(&self) -> bool {
+        self.tree != SnapshotTree::Pending && !self.lacks_discarded_metadata
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -158,6 +168,25 @@ impl ClusterState {
         self.get_main_tree_bytes().saturating_add(self.unmerged_totals().stored_bytes)
     }
 
+    /// Returns the sum of the stored bytes of the main trees that the pending snapshots will have. It counts each cut once.
+    pub fn compute_pending_tree_bytes(&self) -> u64 {
+        let mut snapshots = self.snapshots.iterate_pending().map(|(_, snapshot)| snapshot).peekable();
+        // The totals of a log tree's root are not verified, so the sums saturate.
+        let mut total_bytes = 0u64;
+        while let Some(&Snapshot { cut_number, input_bytes, .. }) = snapshots.next() {
+            let is_first_of_cut = snapshots.peek().is_none_or(|older| older.cut_number != cut_number);
+            total_bytes = total_bytes.saturating_add(match input_bytes {
+                // The snapshot that had the size of this cut has been deleted.
+                0 if is_first_of_cut => {
+                    let cuts = self.get_cuts().take_while(|cut| cut.cut_number <= cut_number);
+                    cuts.map(|cut| cut.totals.stored_bytes).fold(self.get_main_tree_bytes(), u64::saturating_add)
+                }
+                _ => input_bytes,
+            });
+        }
+        total_bytes
+    }
+
     /// Makes the checks of a `Create`, except that no intent log is open.
     pub fn check_snapshot_creation(&self, name: &str) -> Result<(), String> {
         if self.snapshots.by_id.values().any(|snapshot| snapshot.spec.name == name) {
@@ -183,6 +212,9 @@ impl ClusterState {
                 }
             }
             SnapshotCommand::Reclaim { segment_count } => self.ledger.reclaim_blocks(segment_count),
+            SnapshotCommand::ReviveBlocks(blocks) => {
+                blocks.into_iter().for_each(|block| self.ledger.retention.revive_block(block))
+            }
             SnapshotCommand::SetSchedule { name, schedule } => {
                 let previous = self.snapshots.schedules.remove(&name);
                 let last_creation_time = previous.and_then(|state| state.last_creation_time);

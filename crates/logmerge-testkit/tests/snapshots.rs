@@ -363,6 +363,65 @@ async fn schedule_reports_a_tree_that_does_not_fit_twice_and_resumes_with_space(
 }
 
 #[tokio::test(start_paused = true)]
+async fn schedules_keep_their_ready_snapshots_and_add_one_pending_while_merging_is_paused() {
+    let fixture = Fixture::start().await;
+    for name in ["first", "second"] {
+        let schedule = SnapshotSchedule { interval: MINUTE, keep_count: 1 };
+        fixture.admin.set_snapshot_schedule(name, Some(schedule)).await.unwrap();
+    }
+    let count_pending = |list: &SnapshotList| list.snapshots.iter().filter(|other| other.tree == SnapshotTree::Pending).count();
+    let ready_list = fixture.wait_for_list(|list| list.snapshots.len() == 2 && count_pending(list) == 0).await;
+    fixture.admin.set_merge_paused(true).await.unwrap();
+    for index in 0..4 {
+        fixture.write_files("file", index + 1, 100).await;
+        sleep(MINUTE).await;
+    }
+    let list = fixture.admin.list_snapshots().await.unwrap();
+    assert!(list.snapshots.starts_with(&ready_list.snapshots), "{list:?}");
+    assert_eq!((list.snapshots.len(), count_pending(&list)), (3, 1));
+    assert!(list.schedules.iter().all(|status| status.last_error.as_ref().unwrap().contains("still pending")));
+
+    fixture.admin.set_merge_paused(false).await.unwrap();
+    let is_current = |list: &SnapshotList| {
+        list.snapshots.len() == 2 && count_pending(list) == 0 && list.schedules.iter().all(|status| status.last_error.is_none())
+    };
+    for snapshot in fixture.wait_for_list(is_current).await.snapshots {
+        assert_eq!(fixture.read_snapshot(&snapshot).await.len(), 4);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn schedule_returns_the_space_of_removed_files_on_a_full_file_system() {
+    let fixture = Fixture::start_with_capacity(ByteSize::mib(64)).await;
+    let schedule = SnapshotSchedule { interval: MINUTE, keep_count: 3 };
+    fixture.admin.set_snapshot_schedule("minutely", Some(schedule)).await.unwrap();
+    let file_count = fixture.fill_file_system("large").await;
+    // Inline data takes the headroom that remains for items.
+    for index in 0.. {
+        if fixture.client.write(format!("small-{index}"), generate_contents(index, 2000)).await.is_err() {
+            break;
+        }
+    }
+    sleep(4 * MINUTE).await;
+    let names = Vec::from_iter((0..file_count).map(|index| format!("large-{index}")));
+    fixture.remove_files(names.iter()).await;
+    let list = fixture.admin.list_snapshots().await.unwrap();
+    assert!(file_count > 200 && list.retained_bytes as usize >= file_count * BLOCK_FILE_BYTES, "{list:?}");
+    let list = fixture.wait_for_list(|list| list.retained_bytes < 1 << 20).await;
+    assert!(list.snapshots.len() >= 3, "{list:?}");
+    assert!(fixture.fill_file_system("later").await > file_count * 3 / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn schedules_together_keep_fewer_snapshots_than_the_limit() {
+    let fixture = Fixture::start().await;
+    for (name, keep_count, is_valid) in [("a", 1000, true), ("b", 24, false), ("b", 23, true), ("a", 999, true)] {
+        let result = fixture.admin.set_snapshot_schedule(name, Some(SnapshotSchedule { interval: MINUTE, keep_count })).await;
+        assert_eq!(result.is_ok(), is_valid, "name={name}, keep_count={keep_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn invalid_requests_change_nothing() {
     let fixture = Fixture::start().await;
     let (admin, cluster) = (&fixture.admin, &fixture.cluster);

@@ -4,6 +4,8 @@
 //! unless that chain is a cycle. The highest-numbered directory of a cycle is the parent of one that is not higher.
 //! So it suffices to start at such parents, and to follow the pointers while they stay below the start.
 
+use std::collections::BTreeSet;
+
 use futures::StreamExt;
 use logmerge_format::{FixedValue, InodeNumber, InodeValue, Key};
 use logmerge_runtime::HashSet;
@@ -36,27 +38,28 @@ impl CycleFinder {
         self.unmerged_parents.extend(other.unmerged_parents);
     }
 
-    pub async fn report_cycles(mut self, checker: &Checker) {
+    /// Returns one directory of each cycle.
+    pub async fn report_cycles(mut self, checker: &Checker) -> BTreeSet<InodeNumber> {
         self.unmerged_parents.sort_unstable();
-        futures::stream::iter(&self.start_directories)
-            .for_each_concurrent(MAX_CONCURRENT_WALKS, |start| {
-                self.walk_ancestors(checker, InodeNumber(start))
-            })
-            .await;
+        let walks = futures::stream::iter(&self.start_directories).map(|start| self.walk_ancestors(checker, InodeNumber(start)));
+        walks.buffer_unordered(MAX_CONCURRENT_WALKS).filter_map(std::future::ready).collect().await
     }
 
-    async fn walk_ancestors(&self, checker: &Checker, start: InodeNumber) {
+    /// Returns `start` if it is the highest-numbered directory of a cycle.
+    async fn walk_ancestors(&self, checker: &Checker, start: InodeNumber) -> Option<InodeNumber> {
         let mut visited = HashSet::default();
         let mut directory = start;
         while directory != InodeNumber::ROOT && directory <= start && visited.insert(directory) {
-            let Some(parent) = self.read_parent(checker, directory).await else { return };
+            let parent = self.read_parent(checker, directory).await?;
             if parent == start {
                 let detail =
                     format!("directory is its own ancestor (inode={start}, cycle_length={})", visited.len());
                 checker.problems.add_problem(ProblemKind::DirectoryCycle, detail);
+                return Some(start);
             }
             directory = parent;
         }
+        None
     }
 
     /// A missing or invalid inode gives `None`; the scan has reported it.

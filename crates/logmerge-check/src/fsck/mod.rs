@@ -34,7 +34,7 @@ use logmerge_rpc::{RpcError, Transport};
 use logmerge_scan::{HeldViewError, run_on_held_view};
 
 pub use self::lost_nodes::{LostMetadata, find_lost_metadata};
-pub use self::report::{FsckReport, FsckTotals, Problem, ProblemKind, SnapshotReport};
+pub use self::report::{FsckReport, FsckTotals, InodeLinks, Problem, ProblemKind, SnapshotReport};
 use self::scan::Checker;
 
 #[derive(Clone, Copy, Debug)]

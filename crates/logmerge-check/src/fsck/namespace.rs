@@ -172,6 +172,9 @@ impl<'a> NamespaceChecker<'a> {
                     create_link_reference(entry.file_type, inode),
                     key,
                 );
+                if self.get_inode(inode).is_err() {
+                    self.scan.checker.problems.add_missing_directory(inode);
+                }
                 ensure_valid(self.get_directory(inode)?.link_count > 0, "directory is unlinked")?;
                 let is_valid_name =
                     !matches!(suffix, b"." | b"..") && !suffix.contains(&b'/') && !suffix.contains(&0);

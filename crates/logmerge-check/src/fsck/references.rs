@@ -10,12 +10,13 @@ use logmerge_format::{InodeNumber, Key};
 use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::report::{ProblemKind, ProblemLog};
+use super::report::{InodeLinks, ProblemKind, ProblemLog};
 
 /// 8 MiB of sums. A bucket covers 1,000 of a billion inodes.
 const BUCKET_COUNT: usize = 1 << 20;
-/// The second scan counts the references of this many buckets exactly.
-const MAX_EXAMINED_BUCKETS: usize = 256;
+/// The second scan counts the references of about this many inodes exactly, and of at least `MIN_EXAMINED_BUCKETS` buckets.
+const MAX_EXAMINED_INODES: u64 = 1 << 19;
+const MIN_EXAMINED_BUCKETS: u64 = 256;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Reference {
@@ -59,11 +60,12 @@ impl ReferenceSums {
         self.0[compute_bucket_index(inode)].fetch_add(hash.wrapping_mul(factor), Ordering::Relaxed);
     }
 
-    /// Returns a counter for some of the buckets whose sides differ, or `None` if all agree.
-    pub fn select_mismatched_buckets(&self) -> Option<ExactCounts> {
+    /// Returns a counter for some of the buckets whose sides differ and for those of `cyclic_directories`, or `None` if there are none.
+    pub fn select_mismatched_buckets(&self, inode_count: u64, cyclic_directories: BTreeSet<InodeNumber>) -> Option<ExactCounts> {
+        let bucket_count = (MAX_EXAMINED_INODES / (inode_count / BUCKET_COUNT as u64 + 1)).max(MIN_EXAMINED_BUCKETS);
         let mismatched = (0..BUCKET_COUNT).filter(|&index| self.0[index].load(Ordering::Relaxed) != 0);
-        let bucket_indexes: BTreeSet<usize> = mismatched.take(MAX_EXAMINED_BUCKETS).collect();
-        (!bucket_indexes.is_empty()).then(|| ExactCounts { bucket_indexes, counts: Mutex::default() })
+        let bucket_indexes: BTreeSet<usize> = mismatched.take(bucket_count as usize).chain(cyclic_directories.iter().copied().map(compute_bucket_index)).collect();
+        (!bucket_indexes.is_empty()).then(|| ExactCounts { bucket_indexes, cyclic_directories, counts: Mutex::default() })
     }
 }
 
@@ -80,12 +82,19 @@ impl ReferenceCounter for ReferenceSums {
 #[derive(Default)]
 struct ReferenceCount {
     expected: u64,
-    actual: u64,
-    last_key: Option<Key>,
+    /// Of the items that make the reference.
+    keys: Vec<Key>,
+}
+
+impl ReferenceCount {
+    fn is_mismatched(&self) -> bool {
+        self.expected != self.keys.len() as u64
+    }
 }
 
 pub struct ExactCounts {
     bucket_indexes: BTreeSet<usize>,
+    cyclic_directories: BTreeSet<InodeNumber>,
     counts: Mutex<BTreeMap<(InodeNumber, Reference), ReferenceCount>>,
 }
 
@@ -103,16 +112,22 @@ impl ExactCounts {
 
     pub fn report_mismatches(&self, problems: &ProblemLog) {
         let counts = self.counts.lock();
-        let links = counts.iter().filter(|((_, reference), _)| *reference != Reference::Orphan);
-        let named_inodes = BTreeSet::from_iter(
-            links.clone().filter(|(_, count)| count.actual > 0).map(|((inode, _), _)| *inode),
-        );
-        for ((inode, _), count) in links {
-            if count.expected > 0 && !named_inodes.contains(inode) {
-                problems.add_nameless_inode(*inode, count.expected);
+        let links = Vec::from_iter(counts.iter().filter(|((_, reference), _)| *reference != Reference::Orphan));
+        for links in links.chunk_by(|(left, _), (right, _)| left.0 == right.0) {
+            let (&(inode, _), counts) = (links[0].0, links.iter().map(|(_, count)| *count));
+            if !counts.clone().any(ReferenceCount::is_mismatched) && !self.cyclic_directories.contains(&inode) {
+                continue;
+            }
+            let link_count = counts.clone().map(|count| count.expected).sum();
+            let mut entry_keys = Vec::from_iter(counts.flat_map(|count| &count.keys).cloned());
+            entry_keys.sort_unstable();
+            if !entry_keys.is_empty() {
+                problems.add_mislinked_inode(inode, InodeLinks { link_count, entry_keys });
+            } else if link_count > 0 {
+                problems.add_nameless_inode(inode, link_count);
             }
         }
-        for ((inode, reference), count) in counts.iter().filter(|(_, count)| count.expected != count.actual) {
+        for ((inode, reference), count) in counts.iter().filter(|(_, count)| count.is_mismatched()) {
             let (kind, mut detail) = match reference {
                 Reference::Orphan => {
                     (ProblemKind::OrphanMismatch, format!("wrong number of orphan items (inode={inode}"))
@@ -125,12 +140,12 @@ impl ExactCounts {
             if let Reference::Link { parent: Some(parent), .. } = reference {
                 detail += &format!(", parent={parent}");
             }
-            if let Some(key) = &count.last_key {
+            if let Some(key) = count.keys.last() {
                 detail += &format!(", key={key}");
             }
             problems.add_problem(
                 kind,
-                format_args!("{detail}, expected={}, actual={})", count.expected, count.actual),
+                format_args!("{detail}, expected={}, actual={})", count.expected, count.keys.len()),
             );
         }
     }
@@ -142,9 +157,6 @@ impl ReferenceCounter for ExactCounts {
     }
 
     fn add_actual(&self, inode: InodeNumber, reference: Reference, key: &[u8]) {
-        self.update_count(inode, reference, |total| {
-            total.actual += 1;
-            total.last_key = Some(Key::from_bytes(key));
-        });
+        self.update_count(inode, reference, |total| total.keys.push(Key::from_bytes(key)));
     }
 }

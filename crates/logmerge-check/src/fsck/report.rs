@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use logmerge_format::{BlockError, BlockId, InodeNumber, KeyRange, NodeRef};
+use logmerge_format::{BlockError, BlockId, BlockRef, InodeNumber, Key, KeyRange, NodeRef};
 use logmerge_rpc::messages::{LeakedBlocks, SegmentKind};
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -95,6 +95,14 @@ pub struct SnapshotReport {
     pub(super) unreadable_blocks: BTreeSet<BlockId>,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct InodeLinks {
+    /// As stored in the inode. 0 if that does not exist.
+    pub link_count: u64,
+    /// Of every entry that names the inode, sorted.
+    pub entry_keys: Vec<Key>,
+}
+
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct FsckReport {
     pub totals: FsckTotals,
@@ -112,6 +120,15 @@ pub struct FsckReport {
     /// Some of the inodes that have a link count and no entry, with that count. At least one if they are the only mismatches.
     #[serde(skip)]
     pub nameless_inodes: BTreeMap<InodeNumber, u64>,
+    /// Some of the inodes that contradict their entries, and one directory of each cycle.
+    #[serde(skip)]
+    pub mislinked_inodes: BTreeMap<InodeNumber, InodeLinks>,
+    /// The directories that have entries and no inode.
+    #[serde(skip)]
+    pub missing_directories: BTreeSet<InodeNumber>,
+    /// The data blocks that files reference although they are retained for snapshots, whose deletion would free them.
+    #[serde(skip)]
+    pub referenced_retained_blocks: Vec<BlockRef>,
     /// The data blocks and main tree nodes that are safe to free. Empty if the check may have missed a reference.
     #[serde(skip)]
     pub leaked_blocks: Vec<LeakedBlocks>,
@@ -178,6 +195,18 @@ impl ProblemLog {
 
     pub fn add_nameless_inode(&self, inode: InodeNumber, link_count: u64) {
         self.0.lock().nameless_inodes.insert(inode, link_count);
+    }
+
+    pub fn add_mislinked_inode(&self, inode: InodeNumber, links: InodeLinks) {
+        self.0.lock().mislinked_inodes.insert(inode, links);
+    }
+
+    pub fn add_missing_directory(&self, directory: InodeNumber) {
+        self.0.lock().missing_directories.insert(directory);
+    }
+
+    pub fn add_referenced_retained_block(&self, block: BlockRef) {
+        self.0.lock().referenced_retained_blocks.push(block);
     }
 
     /// Call it for the newest snapshot first.

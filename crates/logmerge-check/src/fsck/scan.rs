@@ -92,6 +92,9 @@ impl Checker {
     /// `key` is the first key under the block.
     pub fn add_reference(&self, block: BlockRef, kind: SegmentKind, key: &[u8]) {
         self.ownership.add_reference(block, kind, &self.problems);
+        if kind == SegmentKind::Data && self.retained.contains_block(block, kind) {
+            self.problems.add_referenced_retained_block(block);
+        }
         if !self.roots.snapshots.is_empty() && !self.ownership.contains_block(block, kind) {
             self.findings.add_suspect_key(Key::from_bytes(key));
         }
@@ -131,11 +134,11 @@ impl Checker {
             self.problems
                 .add_problem(ProblemKind::MissingRoot, "items exist, but the root directory does not");
         }
-        cycle_finder.report_cycles(self).await;
+        let cyclic_directories = cycle_finder.report_cycles(self).await;
         if let Some(table) = &self.roots.usage {
             usage.report_mismatches(table, &self.problems);
         }
-        if let Some(counts) = sums.select_mismatched_buckets().map(Arc::new) {
+        if let Some(counts) = sums.select_mismatched_buckets(totals.inode_count, cyclic_directories).map(Arc::new) {
             self.run_pass(2, counts.clone(), report_progress).await;
             counts.report_mismatches(&self.problems);
         }

@@ -3,6 +3,9 @@
 //! Each inode group of each snapshot gets a number at its first use, and a node id is that number and the inode's index. So
 //! hard links have equal ids, and the versions of a file in two snapshots do not. No number is reused, so a descriptor of a
 //! deleted snapshot never leads into another. The table needs no FORGET: it has one entry for up to 65,536 inodes.
+//!
+//! The numbers of a mount start at a random one. Programs such as `tar --listed-incremental` remember inode numbers, and the next
+//! mount may get the same device number.
 
 use std::sync::Arc;
 
@@ -13,6 +16,9 @@ use logmerge_runtime::HashMap;
 use parking_lot::RwLock;
 
 use super::catalog::OpenSnapshot;
+
+/// Keeps node ids below 2^53, so that they are exact as floating-point numbers.
+const FIRST_NUMBER_COUNT: u64 = 1 << 36;
 
 #[derive(Default)]
 struct Groups {
@@ -30,10 +36,13 @@ impl Groups {
     }
 }
 
-#[derive(Default)]
 pub struct NodeTable(RwLock<Groups>);
 
 impl NodeTable {
+    pub fn new(random_number: u64) -> Self {
+        Self(RwLock::new(Groups { last_number: random_number % FIRST_NUMBER_COUNT, ..Groups::default() }))
+    }
+
     pub fn get_node_id(&self, snapshot: &Arc<OpenSnapshot>, inode: InodeNumber) -> INodeNo {
         let group = inode.group();
         let known_number = self.0.read().find_number(snapshot, group);

@@ -63,7 +63,7 @@ pub struct SnapshotTree {
 }
 
 impl SnapshotTree {
-    pub fn new(catalog: Catalog, mount_time: Timestamp) -> Self {
+    pub fn new(catalog: Catalog, nodes: NodeTable, mount_time: Timestamp) -> Self {
         let root_attributes = to_fuse_attributes(&Attributes {
             inode: InodeNumber(INodeNo::ROOT.0),
             file_type: FileType::Directory,
@@ -78,7 +78,7 @@ impl SnapshotTree {
             mtime: mount_time,
             ctime: mount_time,
         });
-        Self { catalog, nodes: NodeTable::default(), root_attributes }
+        Self { catalog, nodes, root_attributes }
     }
 
     /// Runs `read` on the snapshot and the inode of `node_id`. Fails with `ESTALE` once that snapshot is known to be deleted.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::{ClientId, HybridTime, NodeRef, SnapshotId};
+use logmerge_format::{BlockRef, ClientId, HybridTime, NodeRef, SnapshotId, VariantSince};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_SNAPSHOT_COUNT: usize = 1024;
@@ -25,6 +25,9 @@ pub enum SnapshotRequest {
     Delete(SnapshotId),
     /// Administrators. `None` removes the schedule, and leaves its snapshots. Answered by `Done`.
     SetSchedule { name: String, schedule: Option<SnapshotSchedule> },
+    /// Administrators. Makes retained data blocks current again, and ignores other blocks. Answered by `Done`.
+    #[serde(with = "VariantSince::<6>")]
+    ReviveBlocks(Vec<BlockRef>),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,7 +72,7 @@ pub struct SnapshotInfo {
     pub lacks_discarded_metadata: bool,
 }
 
-/// One snapshot in each `interval`, counted from 1970, of which the newest `keep_count` are kept.
+/// One snapshot in each `interval`, counted from 1970, of which the newest `keep_count` intact ones are kept.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SnapshotSchedule {
     pub interval: Duration,

@@ -9,7 +9,7 @@ use std::time::Duration;
 use logmerge_format::{HybridTime, SnapshotId, Version};
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::{
-    MAX_SCHEDULE_COUNT, ScheduleStatus, ServerError, SnapshotList, SnapshotRequest, SnapshotResponse,
+    MAX_SCHEDULE_COUNT, MAX_SNAPSHOT_COUNT, ScheduleStatus, ServerError, SnapshotList, SnapshotRequest, SnapshotResponse,
     SnapshotSchedule, check_schedule_name, check_snapshot_name,
 };
 use logmerge_runtime::{Counter, DurationHistogram, Gauge, Metrics};
@@ -27,6 +27,8 @@ const MAX_CREATION_COUNT: usize = 64;
 const ANSWER_TIMEOUT_DIVISOR: u32 = 10;
 /// Commits queue behind a `Reclaim`, for up to 0.1 ms per segment.
 const RECLAIM_SEGMENT_COUNT: u32 = 64;
+/// 100 ms, at the default lease.
+const POLLS_PER_LEASE: u32 = 100;
 
 struct Creation {
     nonce: u64,
@@ -97,14 +99,20 @@ fn compute_delay(ScheduleState { schedule, last_creation_time }: ScheduleState, 
     Duration::from_nanos(due_time.saturating_sub(now))
 }
 
-/// Returns the snapshots that are older than those that their schedules keep.
+/// Returns the snapshots that are older than the `keep_count` newest intact ones of their schedules.
 fn list_expired_snapshots(state: &ClusterState) -> Vec<SnapshotId> {
     let schedules = state.snapshots.schedules().iter();
     let expired = schedules.flat_map(|(name, ScheduleState { schedule, .. })| {
         let snapshots = state.snapshots.by_id().iter().rev();
         let own_snapshots =
             snapshots.filter(move |(_, other)| other.spec.schedule_name.as_ref() == Some(name));
-        own_snapshots.skip(schedule.keep_count as usize).map(|(id, _)| *id)
+        let mut intact_count = 0;
+        let expired_snapshots = own_snapshots.skip_while(move |(_, snapshot)| {
+            let is_kept = intact_count < schedule.keep_count;
+            intact_count += u32::from(snapshot.is_intact());
+            is_kept
+        });
+        expired_snapshots.map(|(id, _)| *id)
     });
     expired.collect()
 }
@@ -152,6 +160,12 @@ impl Leader {
                 self.snapshot_jobs.snapshot_deleted.notify_one();
             }
             SnapshotRequest::SetSchedule { name, schedule } => self.set_schedule(name, schedule).await?,
+            SnapshotRequest::ReviveBlocks(_) if self.leadership.version() < Version::BLOCK_REVIVAL => {
+                return Err(ServerError::NotLeader { leader: None });
+            }
+            SnapshotRequest::ReviveBlocks(blocks) => {
+                self.propose_command(Command::Snapshot(SnapshotCommand::ReviveBlocks(blocks))).await?;
+            }
         }
         Ok(SnapshotResponse::Done)
     }
@@ -199,9 +213,21 @@ impl Leader {
         if let Some(schedule) = schedule {
             schedule.check_limits().map_err(ServerError::Rejected)?;
             let state = self.read_confirmed_state().await?;
-            if state.snapshots.schedules().without(&name).len() >= MAX_SCHEDULE_COUNT {
+            let other_schedules = state.snapshots.schedules().without(&name);
+            if other_schedules.len() >= MAX_SCHEDULE_COUNT {
                 let reason = format!("too many schedules; remove one first (max_count={MAX_SCHEDULE_COUNT})");
                 return Err(ServerError::Rejected(reason));
+            }
+            let other_keep_count: u32 = other_schedules.values().map(|other| other.schedule.keep_count).sum();
+            let previous_keep_count = state.snapshots.schedules().get(&name).map_or(0, |old| old.schedule.keep_count);
+            if schedule.keep_count > previous_keep_count
+                && (other_keep_count + schedule.keep_count) as usize >= MAX_SNAPSHOT_COUNT
+            {
+                return Err(ServerError::Rejected(format!(
+                    "all schedules together must keep at most {} snapshots (keep_count={}, other_keep_count={other_keep_count})",
+                    MAX_SNAPSHOT_COUNT - 1,
+                    schedule.keep_count
+                )));
             }
         }
         self.propose_command(Command::Snapshot(SnapshotCommand::SetSchedule { name, schedule })).await?;
@@ -226,7 +252,7 @@ impl Leader {
             let outcome = match self.sessions.create_snapshot(&origin, nonce).await {
                 Ok(id) => {
                     jobs.creation_seconds.record_duration(start_time.elapsed());
-                    // A scheduled snapshot waits for the next routine round, unless an earlier one is still waiting.
+                    // A scheduled snapshot waits for the next routine round, unless a requested one is pending too.
                     let pending_count =
                         self.leadership.read(|state| state.snapshots.iterate_pending().count());
                     if pending_count > usize::from(matches!(origin, SnapshotOrigin::Schedule { .. })) {
@@ -248,12 +274,16 @@ impl Leader {
         }
     }
 
+    /// Creates no snapshot while another is pending, since each pending one reserves a copy of the main tree.
     async fn run_schedules(&self) -> Result<(), NotLeader> {
         let (jobs, mut retry_times) = (&self.snapshot_jobs, BTreeMap::<String, Instant>::new());
+        // For each due schedule that waits for a pending snapshot, the time at which that counts as a failure.
+        let mut failure_times = BTreeMap::<String, Instant>::new();
         loop {
             let state = self.leadership.read_async(ClusterState::clone_without_log_index).await;
             let (expired_ids, schedules) =
                 (list_expired_snapshots(&state), state.snapshots.schedules().clone());
+            let pending_name = state.snapshots.iterate_pending().last().map(|(_, other)| other.spec.name.clone());
             drop(state);
             for id in expired_ids {
                 self.leadership.propose(Command::Snapshot(SnapshotCommand::Delete(id))).await?;
@@ -266,8 +296,21 @@ impl Leader {
                 let retry_delay = retry_times.get(name).map_or(Duration::ZERO, |time| *time - Instant::now());
                 (compute_delay(*state, now).max(retry_delay), state.last_creation_time, name)
             });
+            let due_names = Vec::from_iter(delays.clone().filter(|(delay, ..)| delay.is_zero()).map(|(.., name)| name));
+            failure_times.retain(|name, _| pending_name.is_some() && due_names.contains(&name));
             match delays.min() {
                 None => jobs.schedules_changed.notified().await,
+                Some(_) if let Some(pending_name) = pending_name => {
+                    for name in due_names {
+                        self.merge_request.notify_one();
+                        let failure_time = failure_times.entry(name.clone()).or_insert(Instant::now() + self.lease());
+                        if Instant::now() >= *failure_time {
+                            *failure_time += self.lease();
+                            self.record_delayed_schedule(name, &pending_name);
+                        }
+                    }
+                    self.wait_for_snapshot_poll().await;
+                }
                 Some((Duration::ZERO, _, name)) => {
                     let nonce = self.transport.environment().random.generate_u64();
                     match jobs.request_creation(SnapshotOrigin::Schedule { name: name.clone() }, nonce).await
@@ -289,10 +332,29 @@ impl Leader {
         }
     }
 
+    async fn wait_for_snapshot_poll(&self) {
+        sleep(self.transport.environment().settings.get_retry_base() / POLLS_PER_LEASE).await;
+    }
+
+    fn record_delayed_schedule(&self, name: &str, pending_name: &str) {
+        let reason = format!(
+            "an earlier snapshot is still pending, since merging is paused or behind; see `logmerge status` \
+             (pending_name={pending_name:?})"
+        );
+        tracing::warn!(schedule_name = name, reason, "create snapshot failed");
+        self.snapshot_jobs.failures.inc();
+        self.snapshot_jobs.schedule_errors.lock().insert(name.to_owned(), reason);
+    }
+
     /// Proposes one step at a time, so that commits are applied between the steps.
     async fn reclaim_blocks(&self) -> Result<(), NotLeader> {
         loop {
             while self.leadership.read_async(ClusterState::needs_snapshot_reclaim).await {
+                // A discard exposes items that reference retained blocks. Those are revived before its fence.
+                if self.leadership.read_async(|state| state.needs_discard_fence).await {
+                    self.wait_for_snapshot_poll().await;
+                    continue;
+                }
                 let command = SnapshotCommand::Reclaim { segment_count: RECLAIM_SEGMENT_COUNT };
                 self.leadership.propose(Command::Snapshot(command)).await?;
             }

@@ -4,7 +4,7 @@
 //! transaction can always commit. Capacity is divided as follows, from the top:
 //!
 //! 1. The merge reserve and the snapshot reserve, which no commit takes.
-//! 2. The delete reserve, which only `CreditKind::Deletes` takes.
+//! 2. The delete reserve, which only `CreditKind::Deletes` takes, and up to half of it the reserve of a scheduled snapshot.
 //! 3. Headroom that `CreditKind::Data` leaves, so that a write that got its data credit also gets its item credit.
 
 use std::collections::BTreeMap;
@@ -40,9 +40,7 @@ pub(crate) fn compute_merge_reserve(capacity_bytes: u64) -> u64 {
 /// The space that merging can use up because snapshots keep the nodes that it replaces. Until the next snapshot is merged, that is
 /// what the newest merged one shares with the main tree. Each pending one will then share a whole tree.
 pub(crate) fn compute_snapshot_reserve(state: &ClusterState) -> u64 {
-    let tree_sizes = state.snapshots.iterate_pending().map(|(_, snapshot)| snapshot.input_bytes);
-    // The totals of a log tree's root are not verified.
-    tree_sizes.fold(state.get_shared_tree_bytes(), u64::saturating_add).min(state.get_capacity_bytes())
+    state.get_shared_tree_bytes().saturating_add(state.compute_pending_tree_bytes()).min(state.get_capacity_bytes())
 }
 
 /// The used bytes and the snapshot reserve. A merge of the same items does not raise their sum.
@@ -100,11 +98,13 @@ impl ClusterLoad {
         self.backlog.bytes + self.backlog.active_bytes
     }
 
+    pub fn compute_delete_reserve(&self) -> u64 {
+        (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT).max(MIN_DELETE_RESERVE_BYTES).min(self.capacity_bytes / 16)
+    }
+
     /// Space for new changes, once the reserves and the main tree copy of the backlog are set aside.
     pub fn get_available_bytes(&self, kind: CreditKind) -> u64 {
-        let delete_reserve = (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT)
-            .max(MIN_DELETE_RESERVE_BYTES)
-            .min(self.capacity_bytes / 16);
+        let delete_reserve = self.compute_delete_reserve();
         let splice_bytes = compute_cut_limit(self.capacity_bytes) + self.parent_leaf_bytes;
         let merge_reserve =
             compute_merge_reserve(self.capacity_bytes).max(splice_bytes.min(self.capacity_bytes / 2));

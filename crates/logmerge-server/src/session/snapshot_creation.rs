@@ -39,6 +39,17 @@ impl SnapshotOrigin {
         }
     }
 
+    /// A schedule frees the space of removed files only by replacing its snapshots. So it must continue on a full file system,
+    /// and may take half of the delete reserve.
+    fn adjust_load(&self, load: ClusterLoad) -> ClusterLoad {
+        let borrowed_bytes = match self {
+            Self::Request { .. } => 0,
+            Self::Schedule { .. } => load.compute_delete_reserve() / 2,
+        };
+        let [used_bytes, stored_bytes] = [load.used_bytes, load.stored_bytes].map(|bytes| bytes.saturating_sub(borrowed_bytes));
+        ClusterLoad { used_bytes, stored_bytes, ..load }
+    }
+
     fn get_schedule_name(&self) -> Option<String> {
         match self {
             Self::Request { .. } => None,
@@ -73,14 +84,14 @@ impl Context {
     }
 
     /// Disregards credit and dead blocks, whose space returns by itself.
-    fn check_creation(&self, state: &ClusterState, name: &str) -> Result<(), String> {
+    fn check_creation(&self, state: &ClusterState, origin: &SnapshotOrigin, name: &str) -> Result<(), String> {
         state.check_snapshot_creation(name)?;
         if state.snapshots.by_id().len() >= MAX_SNAPSHOT_COUNT {
             return Err(format!("too many snapshots; delete one first (max_count={MAX_SNAPSHOT_COUNT})"));
         }
         let snapshot_bytes = compute_snapshot_reserve(state);
         let load = ClusterLoad { stored_bytes: 0, snapshot_bytes, ..self.create_load_reader()(state) };
-        let available_bytes = load.get_available_bytes(CreditKind::Items);
+        let available_bytes = origin.adjust_load(load).get_available_bytes(CreditKind::Items);
         let required_bytes = compute_next_reserve(state).saturating_sub(snapshot_bytes);
         if required_bytes >= available_bytes {
             return Err(format!(
@@ -92,16 +103,16 @@ impl Context {
     }
 
     /// Returns whether the outstanding credit fits beside the reserve.
-    fn try_reserve_space(&self, state: &ClusterState) -> bool {
+    fn try_reserve_space(&self, state: &ClusterState, origin: &SnapshotOrigin) -> bool {
         self.next_snapshot_reserve.store(compute_next_reserve(state), Ordering::Relaxed);
-        let load = self.create_load_reader()(state);
+        let load = origin.adjust_load(self.create_load_reader()(state));
         self.state.lock().admission.can_honor_credit(&load)
     }
 
     async fn propose_snapshot(&self, origin: &SnapshotOrigin, nonce: u64) -> Result<(), CreationError> {
         let read_state = || self.leadership.read_async(ClusterState::clone_without_log_index);
         let name = origin.build_name(self.reference_clock.get_wall_time());
-        self.check_creation(&read_state().await, &name).map_err(CreationError::Refused)?;
+        self.check_creation(&read_state().await, origin, &name).map_err(CreationError::Refused)?;
         let deadline = Instant::now() + self.environment.settings.lease * SILENT_LEASE_LIMIT;
         let BarrierOutcome { mut missing_clients, late_clients } = self.commit_all_clients(deadline).await;
         if let Some(MissingClient { client_id, name }) = late_clients.first() {
@@ -120,8 +131,8 @@ impl Context {
         let (name, creation_time) = loop {
             let (state, creation_time) = (read_state().await, self.reference_clock.get_wall_time());
             let name = origin.build_name(creation_time);
-            self.check_creation(&state, &name).map_err(CreationError::Refused)?;
-            let (has_space, has_open_logs) = (self.try_reserve_space(&state), state.has_open_intent_logs());
+            self.check_creation(&state, origin, &name).map_err(CreationError::Refused)?;
+            let (has_space, has_open_logs) = (self.try_reserve_space(&state, origin), state.has_open_intent_logs());
             if has_space && !has_open_logs {
                 break (name, creation_time);
             }

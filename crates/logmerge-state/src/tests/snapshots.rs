@@ -377,3 +377,40 @@ fn state_stays_flat_under_a_schedule_and_a_permanent_snapshot() {
     assert!(model.state.get_retained_bytes() > 9 * u64::from(BLOCKS_PER_INTERVAL) * STORED_BLOCK_BYTES);
     assert!(sizes[39] < 2048 && sizes[39] < sizes[15] + 100, "sizes={sizes:?}");
 }
+
+#[test]
+fn revived_block_is_current_and_outlives_the_snapshot_that_retained_it() {
+    for seed in 0..20 {
+        let (mut model, mut random) = (Model::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
+        model.state.raise_version(Version::BLOCK_REVIVAL);
+        for _ in 0..400 {
+            model.run_step(&mut random);
+            // A revived block belongs to every snapshot since its birth, which the model repeats for the newest one only.
+            let newest_ids = model.snapshots.values().last().map(|snapshot| &snapshot.block_ids);
+            let mut block_ids = newest_ids.cloned().unwrap_or_default();
+            block_ids.retain(|_| random.random_ratio(1, 10));
+            model.apply_snapshot_command(SnapshotCommand::ReviveBlocks(to_references(&block_ids)));
+            model.data_ids.extend(block_ids.iter().filter(|id| model.published_counts.contains_key(&id.segment_id)));
+            model.assert_ledger();
+        }
+    }
+}
+
+#[test]
+fn pending_cut_is_reserved_once_until_its_last_snapshot_is_deleted() {
+    for deleted_index in 0..2 {
+        let mut model = Model::new();
+        model.commit_blocks(0, 1, &BlockIds::new());
+        let first_id = model.create_snapshot(None);
+        let expected_bytes = model.state.compute_pending_tree_bytes();
+        assert!(expected_bytes > model.state.get_main_tree_bytes());
+        let mut ids = vec![first_id, model.create_snapshot(None)];
+        model.commit_blocks(0, 1, &BlockIds::new());
+        model.apply_command(Command::MakeCut);
+        assert_eq!(model.state.compute_pending_tree_bytes(), expected_bytes);
+        model.delete_snapshot(ids.remove(deleted_index));
+        assert_eq!(model.state.compute_pending_tree_bytes(), expected_bytes);
+        model.delete_snapshot(ids[0]);
+        assert_eq!(model.state.compute_pending_tree_bytes(), 0);
+    }
+}

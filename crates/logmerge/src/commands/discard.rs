@@ -1,6 +1,5 @@
 //! `logmerge discard-lost-metadata`
 
-use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use anyhow::{Context, ensure};
@@ -53,6 +52,9 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     let confirmed_code = arguments.confirm.with_context(|| format!("nothing was discarded; {advice}"))?;
     ensure!(confirmed_code == code, "--confirm does not match this list, so nothing was discarded; {advice}");
     ensure!(!admin.get_status().await?.merge.paused, "merging is paused; run `logmerge merge resume` first");
+    if losses.iter().any(|loss| loss.is_in_log_tree) && admin.has_retained_blocks().await? {
+        admin.check_revival_support().await.context("nothing was discarded")?;
+    }
 
     admin.discard_nodes(losses.into_iter().map(|loss| loss.lost_node).collect()).await?;
     finish_discard(&admin, options).await
@@ -65,6 +67,12 @@ async fn finish_discard(admin: &AdminClient, options: &GlobalOptions) -> anyhow:
         (node_count > 0).then(|| format!("merging has yet to remove {node_count} tree nodes"))
     })
     .await?;
+    // Until the fence, no snapshot is created and no deleted one is freed.
+    if admin.has_retained_blocks().await? {
+        let report = run_fsck(admin, options).await?;
+        admin.revive_blocks(&report.referenced_retained_blocks).await?;
+        ensure_complete_check(&report)?;
+    }
     admin.fence_all_clients().await?;
     repair_files(admin, options).await?;
     print_line("discarded. `logmerge fsck` lists the inconsistent inodes")
@@ -76,34 +84,68 @@ async fn run_fsck(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Resul
     Ok(admin.run_with_leader(check, |error| eprintln!("waiting: {error}")).await??)
 }
 
-/// Nothing could read or delete such a file. One check finds a bounded number of them, so it is repeated.
-async fn link_nameless_inodes(
+fn ensure_complete_check(report: &FsckReport) -> anyhow::Result<()> {
+    ensure!(
+        !report.problem_counts.contains_key(&ProblemKind::UnreadableNode),
+        "some tree nodes were unreadable, so their files were not checked; repeat the command when every store answers"
+    );
+    Ok(())
+}
+
+/// Gives every inode a path, and every name an inode that counts it. One check finds a bounded number of mismatches, and a repair
+/// can cause the next, so the check is repeated.
+async fn repair_namespace(
     admin: &AdminClient,
     options: &GlobalOptions,
     file_system: &FileSystem,
-    mut link_counts: BTreeMap<InodeNumber, u64>,
+    mut report: FsckReport,
 ) -> anyhow::Result<()> {
-    if link_counts.is_empty() {
-        return Ok(());
-    }
     // The files' former ancestors may have kept other users out.
     let name = format!("lost+found-{}", humantime::format_rfc3339_millis(SystemTime::now()));
-    let directory = file_system.mkdir(InodeNumber::ROOT, &name, 0o700).await?.inode;
-    while !link_counts.is_empty() {
-        for (inode, link_count) in link_counts {
+    let (mut found_directory, mut previous_inodes) = (None, None);
+    loop {
+        // An unreadable node may have further names.
+        ensure_complete_check(&report)?;
+        let FsckReport { mut missing_directories, mislinked_inodes, nameless_inodes, .. } = report;
+        missing_directories.remove(&InodeNumber::ROOT);
+        if missing_directories.is_empty() && mislinked_inodes.is_empty() && nameless_inodes.is_empty() {
+            return Ok(());
+        }
+        for &inode in &missing_directories {
+            print_line(format!("creating a directory again, for root with mode 0700 (inode={inode})"))?;
+            file_system.recreate_directory(inode).await.with_context(|| describe_failure(inode))?;
+        }
+        for (&inode, links) in mislinked_inodes.iter().filter(|(inode, _)| !missing_directories.contains(inode)) {
+            let result = file_system.repair_links(inode, links.link_count, &links.entry_keys).await;
+            let deleted_keys = result.with_context(|| describe_failure(inode))?;
+            let name_count = links.entry_keys.len() - deleted_keys.len();
+            print_line(format!("correcting the links of a file (inode={inode}, name_count={name_count})"))?;
+            deleted_keys.iter().try_for_each(|key| print_line(format!("  removed name {key}")))?;
+        }
+        for (&inode, &link_count) in &nameless_inodes {
+            let directory = match found_directory {
+                Some(directory) => directory,
+                None => *found_directory.insert(file_system.mkdir(InodeNumber::ROOT, &name, 0o700).await?.inode),
+            };
             print_line(format!("linking a file without a name (path=/{name}/{})", inode.0))?;
             let result = file_system.link_nameless_inode(inode, link_count, directory).await;
-            result.with_context(|| format!("link failed; repeat the command (inode={inode})"))?;
+            result.with_context(|| describe_failure(inode))?;
         }
         file_system.commit().await?;
-        link_counts = run_fsck(admin, options).await?.nameless_inodes;
+        let inodes = Some((missing_directories, mislinked_inodes, nameless_inodes));
+        ensure!(inodes != previous_inodes, "the repair of the links had no effect; see `logmerge fsck`");
+        (report, previous_inodes) = (run_fsck(admin, options).await?, inodes);
     }
-    Ok(())
+}
+
+fn describe_failure(inode: InodeNumber) -> String {
+    format!("link failed; repeat the command (inode={inode})")
 }
 
 /// Changes nothing in a file system that is consistent.
 async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::Result<()> {
     let report = run_fsck(admin, options).await?;
+    admin.revive_blocks(&report.referenced_retained_blocks).await?;
     admin.free_leaked_blocks(&report.leaked_blocks).await?;
     for snapshot in report.snapshots.iter().filter(|snapshot| snapshot.is_damaged) {
         print_line(format!("a snapshot stays damaged until it is deleted (name={})", snapshot.name))?;
@@ -119,21 +161,18 @@ async fn repair_files(admin: &AdminClient, options: &GlobalOptions) -> anyhow::R
         )
         .await?;
         let mut failed_inodes = Vec::new();
-        for inode in report.inconsistent_files {
+        for &inode in &report.inconsistent_files {
             print_line(format!("correcting the stored length of a damaged file (inode={inode})"))?;
             if let Err(error) = file_system.repair_stored_length(inode).await {
                 eprintln!("repair failed: {error} (inode={inode})");
                 failed_inodes.push(inode.0);
             }
         }
-        link_nameless_inodes(admin, options, &file_system, report.nameless_inodes).await?;
+        let result = repair_namespace(admin, options, &file_system, report).await;
         file_system.close().await?;
         ensure!(failed_inodes.is_empty(), "repair failed; remove these files (inodes={failed_inodes:?})");
+        result?;
     }
-    ensure!(
-        !report.problem_counts.contains_key(&ProblemKind::UnreadableNode),
-        "some tree nodes were unreadable, so their files were not checked; repeat the command when every store answers"
-    );
     Ok(())
 }
 

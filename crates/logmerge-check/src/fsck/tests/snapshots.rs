@@ -356,6 +356,30 @@ async fn discard_of_a_log_node_damages_only_the_pending_snapshots_that_have_it()
 }
 
 #[tokio::test(start_paused = true)]
+async fn snapshot_that_is_deleted_during_a_discard_frees_no_block_of_an_exposed_chunk() {
+    let fixture = Fixture::start(3).await;
+    fixture.cluster.set_merge_paused(true).await;
+    fixture.write_files(0..FILE_COUNT, 2).await;
+    let state = fixture.cluster.get_leader_state().await;
+    let root = state.get_log_trees().map(|(_, tree)| tree.root).max_by_key(|root| root.item_count).unwrap();
+    fixture.corrupt_node(root, 0).await;
+    let [loss] = find_lost_metadata(fixture.transport.clone()).await.unwrap().try_into().unwrap();
+    fixture.admin.discard_nodes(vec![loss.lost_node]).await.unwrap();
+    fixture.admin.delete_snapshot("first").await.unwrap();
+    fixture.cluster.set_merge_paused(false).await;
+    fixture.cluster.merge_and_wait().await;
+    fixture.admin.revive_blocks(&fixture.run_check().await.referenced_retained_blocks).await.unwrap();
+    fixture.cluster.call_leader(ServerRequest::FenceAllClients).await;
+    while fixture.admin.has_retained_blocks().await.unwrap() {
+        sleep(Duration::from_millis(100)).await;
+    }
+    fixture.admin.free_leaked_blocks(&fixture.run_check().await.leaked_blocks).await.unwrap();
+    assert_problem_kinds("revived", &fixture.run_check().await, &[]);
+    let contents = fixture.connect_client().await.read((FILE_COUNT / 2).to_string()).await.unwrap();
+    assert!(contents == create_contents(FILE_COUNT / 2, 1));
+}
+
+#[tokio::test(start_paused = true)]
 async fn store_with_an_empty_disk_copies_retained_blocks() {
     let fixture = Fixture::start_with_retained_files(3).await;
     fixture.cluster.stop_node(NodeId::Store(0)).await;
