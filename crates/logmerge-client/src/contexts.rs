@@ -67,6 +67,8 @@ impl RequestHistory {
 pub(crate) struct OperationContext {
     /// The locks that earlier calls needed.
     pub locks: HashSet<(KeyRange, LockMode)>,
+    /// The operation uses delete credit, and has been refused the other credit that its preferred changes need.
+    pub lacks_space: bool,
     /// The other locks that the current call needs.
     pub new_locks: HashSet<(KeyRange, LockMode)>,
     /// The tick since which `locks` are pinned.

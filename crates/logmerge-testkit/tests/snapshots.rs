@@ -103,6 +103,17 @@ impl Fixture {
         unreachable!("the capacity is finite")
     }
 
+    /// Takes the headroom that `fill_file_system` leaves for items.
+    async fn fill_with_inline_data(&self) {
+        for index in 0.. {
+            if let Err(error) =
+                self.client.write(format!("inline-{index}"), generate_contents(index, 2000)).await
+            {
+                return assert_eq!(error.errno(), libc::ENOSPC);
+            }
+        }
+    }
+
     async fn wait_for_list(&self, condition: impl Fn(&SnapshotList) -> bool) -> SnapshotList {
         let deadline = Instant::now() + 10 * MINUTE;
         loop {
@@ -396,12 +407,7 @@ async fn schedule_returns_the_space_of_removed_files_on_a_full_file_system() {
     let schedule = SnapshotSchedule { interval: MINUTE, keep_count: 3 };
     fixture.admin.set_snapshot_schedule("minutely", Some(schedule)).await.unwrap();
     let file_count = fixture.fill_file_system("large").await;
-    // Inline data takes the headroom that remains for items.
-    for index in 0.. {
-        if fixture.client.write(format!("small-{index}"), generate_contents(index, 2000)).await.is_err() {
-            break;
-        }
-    }
+    fixture.fill_with_inline_data().await;
     sleep(4 * MINUTE).await;
     let names = Vec::from_iter((0..file_count).map(|index| format!("large-{index}")));
     fixture.remove_files(names.iter()).await;
@@ -410,6 +416,66 @@ async fn schedule_returns_the_space_of_removed_files_on_a_full_file_system() {
     let list = fixture.wait_for_list(|list| list.retained_bytes < 1 << 20).await;
     assert!(list.snapshots.len() >= 3, "{list:?}");
     assert!(fixture.fill_file_system("later").await > file_count * 3 / 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn truncations_and_hole_punches_add_data_only_while_it_fits() {
+    const FILE_COUNT: u64 = 100;
+    let fixture = Fixture::start_with_capacity(ByteSize::mib(96)).await;
+    let get_used_bytes = async || {
+        fixture.client.commit().await.unwrap();
+        fixture.cluster.merge_and_wait().await.space.used_bytes
+    };
+    let mut files = Files::new();
+    for prefix in ["truncated", "punched", "prefixed"] {
+        files.extend(fixture.write_files(prefix, FILE_COUNT, BLOCK_FILE_BYTES).await);
+    }
+    get_used_bytes().await;
+    for (name, contents) in files.iter_mut().filter(|(name, _)| name.starts_with("prefixed")) {
+        fixture.client.open_path(name).await.unwrap().write_at(0, &[1; 100]).await.unwrap();
+        contents[..100].fill(1);
+    }
+    fixture.client.write("spare", generate_contents(0, BLOCK_FILE_BYTES)).await.unwrap();
+    let initial_bytes = get_used_bytes().await;
+    fixture.client.open_path("spare").await.unwrap().set_size(10_000).await.unwrap();
+    assert!(get_used_bytes().await < initial_bytes - 80_000, "a truncation has not rewritten its chunk");
+
+    fixture.admin.create_snapshot("name").await.unwrap();
+    fixture.fill_file_system("large").await;
+    fixture.fill_with_inline_data().await;
+    let (full_bytes, start_time) = (get_used_bytes().await, Instant::now());
+    for (name, contents) in &mut files {
+        let file = fixture.client.open_path(name).await.unwrap();
+        let hole = match name.split_once('-').unwrap().0 {
+            "truncated" => {
+                file.set_size(40_000).await.unwrap();
+                contents.truncate(40_000);
+                continue;
+            }
+            "punched" => 20_000..80_000,
+            _ => 100..4000,
+        };
+        file.punch_hole(hole.start as u64, hole.len() as u64).await.unwrap();
+        contents[hole].fill(0);
+    }
+    assert!(start_time.elapsed() < 3 * LEASE, "elapsed={:?}", start_time.elapsed());
+    let used_bytes = get_used_bytes().await;
+    assert!(used_bytes < full_bytes + 200_000, "used_bytes={used_bytes}, full_bytes={full_bytes}");
+    for (name, contents) in &files {
+        assert!(fixture.client.read(name).await.unwrap() == *contents, "name={name}");
+    }
+
+    // Each further hole in one chunk adds two extents.
+    let (file, mut hole_count) = (fixture.client.open_path("truncated-0").await.unwrap(), 0);
+    let error = loop {
+        match file.punch_hole(1 + 2 * hole_count, 1).await {
+            Ok(()) => hole_count += 1,
+            Err(error) => break error,
+        }
+    };
+    assert_eq!((error.errno(), hole_count), (libc::ENOSPC, 31));
+    file.punch_hole(0, 39_000).await.unwrap();
+    fixture.assert_consistent().await;
 }
 
 #[tokio::test(start_paused = true)]

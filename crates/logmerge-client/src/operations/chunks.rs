@@ -7,9 +7,9 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use logmerge_format::{Chunk, DataBlock, Extent, InodeNumber, Key, KeyKind, KeyRange};
-use logmerge_rpc::messages::LockMode;
+use logmerge_rpc::messages::{CreditKind, LockMode};
 
-use super::splice::{needs_rewrite, rewrite_chunk, splice_extent};
+use super::splice::{Joining, fits_delete_credit, needs_rewrite, rewrite_chunk, splice_extent};
 use crate::data::{BlockPart, create_zeros, split_into_chunks};
 use crate::items::{Change, Value};
 use crate::keys::parse_item_key;
@@ -20,6 +20,8 @@ use crate::{Blocked, Operation};
 /// A miss on any chunk but a file's first loads the items of this many chunks.
 const CHUNK_LOAD_COUNT: usize = 64;
 const SEQUENTIAL_CHUNK_LOAD_COUNT: usize = 1024;
+/// For this many leases after a refusal for lack of space, a truncation or a hole punch does not wait for another.
+const SPACE_REFUSAL_LEASES: u32 = 6;
 
 impl Operation<'_> {
     /// Returns slices whose concatenation is the range `bytes` of a file. Copies nothing. Sequential reads start readahead.
@@ -85,6 +87,9 @@ impl Operation<'_> {
     }
 
     /// Puts `extent` at `offset` in the chunk `key`, and removes the old bytes from `end_offset` on. Returns the chunk's length.
+    ///
+    /// Delete credit pays for no new data, since a snapshot may retain the old. So a removal that rewrites the chunk needs ordinary
+    /// credit for that, and on a full file system keeps the old blocks instead.
     pub fn splice_chunk(
         &mut self,
         key: Key,
@@ -94,17 +99,41 @@ impl Operation<'_> {
     ) -> Result<usize, Blocked> {
         self.trace.add_splice(&key, offset, &extent, end_offset);
         let old_chunk = self.lock_chunk(&key)?.unwrap_or_default();
-        let mut chunk = splice_extent(&old_chunk, offset, extent, end_offset);
+        let settings = self.shared.settings();
+        let is_removal = |chunk: &Chunk| {
+            self.uses_delete_credit
+                && fits_delete_credit(&old_chunk, chunk, offset)
+                && !Change::for_chunk(chunk.clone()).needs_block(&key, settings)
+        };
+        let splice = |joining| splice_extent(&old_chunk, offset, extent.clone(), end_offset, joining);
+        let mut chunk = splice(Joining::WithZeros);
         let length = chunk.length_bytes();
+        let mut uses_delete_credit = is_removal(&chunk);
+        if self.uses_delete_credit && self.lacks_space() {
+            if !uses_delete_credit && let Some(unjoined_chunk) = Some(splice(Joining::WithoutZeros)).filter(is_removal) {
+                (chunk, uses_delete_credit) = (unjoined_chunk, true);
+            }
+            if uses_delete_credit {
+                self.buffer_change(key, Change::for_chunk(chunk));
+                return Ok(length);
+            }
+        }
         if needs_rewrite(&chunk) {
+            uses_delete_credit = false;
             let mut slices = Vec::new();
             let stored_bytes =
                 chunk.list_blocks().iter().map(|block| block.reference.length_bytes as usize).max();
             self.read_extents(&chunk, 0..length, stored_bytes <= Some(length), &mut slices)?;
             chunk = rewrite_chunk(&chunk, &slices.concat());
         }
-        self.buffer_change(key, Change::for_chunk(chunk));
+        self.writes.insert(key, Change { uses_delete_credit, ..Change::for_chunk(chunk) });
         Ok(length)
+    }
+
+    fn lacks_space(&self) -> bool {
+        let window = self.shared.settings().lease * SPACE_REFUSAL_LEASES;
+        self.context.as_ref().is_some_and(|context| context.lacks_space)
+            || [CreditKind::Items, CreditKind::Data].into_iter().any(|kind| self.state.credit.has_space_refusal(kind, u64::MAX, window))
     }
 
     /// Whether a chunk of `length` bytes that references no block is committed without one.

@@ -58,6 +58,9 @@ pub(crate) struct Runner<'a> {
     blocks: LoadedBlocks,
     name_readahead: NameReadahead<'a>,
     unpinned_round_count: usize,
+    /// The operation uses delete credit, and waits for another kind. After a refusal it runs again with `lacks_space`.
+    has_optional_growth: bool,
+    lacks_space: bool,
     /// The operation passes the [`ReplayGate`](crate::replay::ReplayGate), and also runs while the client is closing.
     is_replay: bool,
 }
@@ -72,6 +75,8 @@ impl<'a> Runner<'a> {
             blocks: LoadedBlocks::default(),
             name_readahead: NameReadahead::default(),
             unpinned_round_count: 0,
+            has_optional_growth: false,
+            lacks_space: false,
             is_replay: false,
         }
     }
@@ -125,6 +130,7 @@ impl<'a> Runner<'a> {
 
         let operation_id = *self.operation_id.get_or_insert(start_tick);
         let mut context = state.operations.remove(operation_id).unwrap_or_default();
+        context.lacks_space = self.lacks_space;
         let result = self.create_operation(state, Some(&mut context)).call_body(body);
         let wait = match result {
             Ok(()) => {
@@ -181,6 +187,10 @@ impl<'a> Runner<'a> {
                 // Outstanding item credit would delay a refusal. A grant of data credit leaves space for it.
                 if kind == CreditKind::Data {
                     context.reserved_credit[CreditKind::Items as usize] = 0;
+                }
+                self.has_optional_growth = kind != CreditKind::Deletes && cost[CreditKind::Deletes as usize] > 0;
+                if self.has_optional_growth {
+                    context.reserved_credit[CreditKind::Deletes as usize] = 0;
                 }
                 return state.wait_for_credit(kind, cost[kind as usize]).map(Wait::Credit);
             }
@@ -262,6 +272,7 @@ impl<'a> Runner<'a> {
             Wait::StateChange(changed) => changed.await,
             Wait::Grant(granted) => drop(granted.await),
             Wait::Credit(refusal) => match (refusal.await, self.shared.options.backlog_policy) {
+                (Ok(CreditRefusal::NoSpace), _) if self.has_optional_growth && !self.lacks_space => self.lacks_space = true,
                 (Ok(CreditRefusal::NoSpace), _) => return Err(ClientError::NoSpace),
                 (Ok(CreditRefusal::BacklogFull), BacklogPolicy::Fail) if !self.is_replay => {
                     return Err(ClientError::BacklogFull);
