@@ -3,8 +3,9 @@
 use anyhow::{Context, bail, ensure};
 use logmerge_format::{BlockRef, NodeRef, SnapshotId, Version};
 use logmerge_rpc::messages::{
-    ServerRequest, ServerResponse, SnapshotInfo, SnapshotList, SnapshotRequest, SnapshotResponse,
-    SnapshotSchedule, SnapshotTree, check_schedule_name, check_snapshot_name,
+    MissingClient, ServerRequest, ServerResponse, SnapshotInfo, SnapshotList, SnapshotRequest,
+    SnapshotResponse, SnapshotSchedule, SnapshotTree, UncommittedClients, check_schedule_name,
+    check_snapshot_name,
 };
 
 use crate::{AdminClient, POLL_INTERVAL};
@@ -77,9 +78,44 @@ impl AdminClient {
         Ok(())
     }
 
+    /// Waits until every client has committed the calls that have returned, or is fenced. Fails if one has done neither within the
+    /// request timeout. Returns the clients whose calls may be uncommitted.
+    pub async fn wait_for_client_commits(&self) -> anyhow::Result<Vec<MissingClient>> {
+        let deadline = tokio::time::Instant::now() + self.request_timeout;
+        let UncommittedClients { mut missing_clients, mut late_clients } = self.run_commit_barrier().await?;
+        while let Some(MissingClient { client_id, name }) = late_clients.first() {
+            ensure!(
+                tokio::time::Instant::now() < deadline,
+                "clients have not committed; see `logmerge status` (client_count={}, first_client_id={client_id}, name={name:?}, timeout={:?})",
+                late_clients.len(),
+                self.request_timeout
+            );
+            // One answer suffices, so busy clients need not all answer the same request.
+            let clients = self.run_commit_barrier().await?;
+            late_clients.retain(|client| clients.late_clients.contains(client));
+            missing_clients.extend(clients.missing_clients);
+        }
+        missing_clients.sort_by_key(|client| client.client_id);
+        missing_clients.dedup();
+        Ok(missing_clients)
+    }
+
+    async fn run_commit_barrier(&self) -> anyhow::Result<UncommittedClients> {
+        if self.fetch_cluster_version().await? < Version::SCAN_BARRIER {
+            // The leader does not tell whether a late client commits or is fenced.
+            let missing_clients = self.commit_all_clients().await?.unwrap_or_default();
+            return Ok(UncommittedClients { missing_clients, late_clients: Vec::new() });
+        }
+        match self.send_snapshot_request(SnapshotRequest::RunCommitBarrier(())).await? {
+            SnapshotResponse::BarrierOutcome(clients) => Ok(clients),
+            response => bail!("unexpected response to RunCommitBarrier (response={response:?})"),
+        }
+    }
+
     /// Also answers in a cluster of an earlier version.
     pub async fn has_retained_blocks(&self) -> anyhow::Result<bool> {
-        Ok(self.fetch_cluster_version().await? >= Version::SNAPSHOTS && self.list_snapshots().await?.retained_bytes > 0)
+        Ok(self.fetch_cluster_version().await? >= Version::SNAPSHOTS
+            && self.list_snapshots().await?.retained_bytes > 0)
     }
 
     pub async fn check_revival_support(&self) -> anyhow::Result<()> {

@@ -36,6 +36,8 @@ impl Version {
     pub const CONFIRMED_ADDRESSES: Self = Self(6);
     /// A discard makes the retained blocks that files reference current again.
     pub const BLOCK_REVIVAL: Self = Self(6);
+    /// The commit barrier of a scan names the fenced clients too.
+    pub const SCAN_BARRIER: Self = Self(6);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(6);
 

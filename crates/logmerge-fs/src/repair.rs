@@ -19,26 +19,38 @@ fn is_entry_of(operation: &mut Operation<'_>, entry_key: &Key, inode: InodeNumbe
 
 /// Returns `None` also if the deletion of the inode has begun.
 fn find_live_inode(operation: &mut Operation<'_>, number: InodeNumber) -> Result<Option<Inode>> {
-    Ok(Inode::find(operation, number, LockMode::Exclusive)?.filter(|inode| !inode.has_flag(InodeValue::DELETION_PENDING)))
+    Ok(Inode::find(operation, number, LockMode::Exclusive)?
+        .filter(|inode| !inode.has_flag(InodeValue::DELETION_PENDING)))
 }
 
 /// Whether the parent pointers lead from `directory` to `ancestor`. They may also end at a missing inode, or in another cycle.
-fn has_ancestor(operation: &mut Operation<'_>, mut directory: InodeNumber, ancestor: InodeNumber) -> Result<bool> {
+fn has_ancestor(
+    operation: &mut Operation<'_>,
+    mut directory: InodeNumber,
+    ancestor: InodeNumber,
+) -> Result<bool> {
     let mut visited = HashSet::default();
     while directory != ancestor && visited.insert(directory) {
-        directory = Inode::find(operation, directory, LockMode::Shared)?.map_or(directory, |inode| inode.parent());
+        directory =
+            Inode::find(operation, directory, LockMode::Shared)?.map_or(directory, |inode| inode.parent());
     }
     Ok(directory == ancestor)
 }
 
 /// Returns the entry that `directory` keeps: one that is not below it, and preferably in its parent.
-fn select_directory_entry<'a>(operation: &mut Operation<'_>, directory: &Inode, entry_keys: &'a [Key]) -> Result<Option<&'a Key>> {
+fn select_directory_entry<'a>(
+    operation: &mut Operation<'_>,
+    directory: &Inode,
+    entry_keys: &'a [Key],
+) -> Result<Option<&'a Key>> {
     let mut selected_key = None;
     for key in entry_keys {
         // A rename since the check would leave an entry that is not in `entry_keys`.
         ensure(is_entry_of(operation, key, directory.number)?, libc::ESTALE)?;
         let parent = parse_directory(key)?;
-        if (selected_key.is_none() || parent == directory.parent()) && !has_ancestor(operation, parent, directory.number)? {
+        if (selected_key.is_none() || parent == directory.parent())
+            && !has_ancestor(operation, parent, directory.number)?
+        {
             selected_key = Some(key);
         }
     }
@@ -101,7 +113,8 @@ impl FileSystem {
             if Inode::find(operation, directory, LockMode::Exclusive)?.is_some() {
                 return Ok(());
             }
-            let mut inode = Inode::new(operation, directory, FileType::Directory, 0o700, Owner { uid: 0, gid: 0 });
+            let mut inode =
+                Inode::new(operation, directory, FileType::Directory, 0o700, Owner { uid: 0, gid: 0 });
             inode.value.parent_or_device = InodeNumber::ROOT.0;
             inode.store(operation)
         };
@@ -114,13 +127,19 @@ impl FileSystem {
     /// - A file keeps all, and gets their number as its link count.
     /// - A directory keeps one, or none if all are below it.
     /// - A missing inode keeps none.
-    pub async fn repair_links(&self, inode: InodeNumber, expected_link_count: u64, entry_keys: &[Key]) -> Result<Vec<Key>> {
+    pub async fn repair_links(
+        &self,
+        inode: InodeNumber,
+        expected_link_count: u64,
+        entry_keys: &[Key],
+    ) -> Result<Vec<Key>> {
         let repair = |operation: &mut Operation<'_>| {
             operation.use_delete_credit();
             let Some(mut inode) = find_live_inode(operation, inode)? else { return Ok(None) };
             ensure(u64::from(inode.value.link_count) == expected_link_count, libc::ESTALE)?;
             let mut deleted_keys = Vec::new();
-            inode.value.link_count = entry_keys.len().try_into().map_err(|_| Error::from_errno(libc::EMLINK))?;
+            inode.value.link_count =
+                entry_keys.len().try_into().map_err(|_| Error::from_errno(libc::EMLINK))?;
             if inode.is_directory() {
                 let selected_key = select_directory_entry(operation, &inode, entry_keys)?;
                 deleted_keys.extend(entry_keys.iter().filter(|key| Some(*key) != selected_key).cloned());

@@ -9,6 +9,7 @@ mod log_trees;
 mod name_search;
 mod relative_path;
 mod sorted_table;
+mod top;
 mod walk;
 
 use std::io;
@@ -23,13 +24,14 @@ pub use filter::{Filter, NamePattern, TimeField};
 pub use find::{FindOptions, find_files};
 pub use held_view::{HeldView, HeldViewError, run_on_held_view};
 pub use relative_path::RelativePath;
+pub use top::Top;
 pub use walk::Match;
 
 /// The tree to scan, and which of its files count.
 #[derive(Clone)]
 pub struct Query {
-    pub top_inode: InodeNumber,
-    /// The name of `top_inode`, for the filter.
+    pub top: Top,
+    /// The name of `top`, for the filter.
     pub top_name: Vec<u8>,
     pub filter: Filter,
 }
@@ -85,6 +87,10 @@ pub enum ScanError {
     Format(#[from] FormatError),
     #[error("the path has been removed (inode={0})")]
     TopRemoved(InodeNumber),
+    #[error("the path names another file by now; repeat the command (path={0:?})")]
+    TopReplaced(PathBuf),
+    #[error("the path is neither below a logmerge mount nor in the file system (path={path:?})")]
+    InvalidTopPath { path: PathBuf, source: io::Error },
     #[error("access to a temporary file failed (temporary_directory={directory:?})")]
     TemporaryFile { directory: PathBuf, source: io::Error },
     #[error(transparent)]

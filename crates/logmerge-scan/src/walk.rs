@@ -85,6 +85,7 @@ impl Record for Visit {
 /// The state that all tasks share.
 struct Walk {
     request: WalkRequest,
+    top_inode: InodeNumber,
     roots: HeldViewRoots,
     nodes: NodeReader,
     next_visits: SortedTable<Visit>,
@@ -99,15 +100,20 @@ pub async fn walk_tree(
     request: WalkRequest,
     report_progress: ProgressCallback<'_>,
 ) -> Result<Result<SkippedNames, ScanError>, HeldViewError> {
-    let walk = Arc::new(Walk {
-        roots,
-        nodes: NodeReader::with_cache(view.create_block_reader(), NODE_CACHE_BYTES),
-        next_visits: SortedTable::new(&request.options),
-        entry_count: AtomicU64::new(0),
-        skipped_names: Mutex::default(),
-        request,
-    });
-    let result = walk.run_passes(report_progress).await;
+    let nodes = NodeReader::with_cache(view.create_block_reader(), NODE_CACHE_BYTES);
+    let run_walk = async {
+        let walk = Arc::new(Walk {
+            top_inode: request.query.top.find_inode(&nodes, &roots, request.executor).await?,
+            roots,
+            nodes,
+            next_visits: SortedTable::new(&request.options),
+            entry_count: AtomicU64::new(0),
+            skipped_names: Mutex::default(),
+            request,
+        });
+        walk.run_passes(report_progress).await
+    };
+    let result = run_walk.await;
     if matches!(result, Err(ScanError::Block(_))) {
         view.renew_view().await?;
     }
@@ -119,7 +125,7 @@ impl Walk {
         self: &Arc<Self>,
         report_progress: ProgressCallback<'_>,
     ) -> Result<SkippedNames, ScanError> {
-        let (inode, path) = (self.request.query.top_inode, RelativePath::default());
+        let (inode, path) = (self.top_inode, RelativePath::default());
         self.next_visits.insert_records(vec![Visit {
             inode,
             parent: None,
@@ -257,9 +263,9 @@ impl GroupScan {
     fn is_consistent(&self, visit: &Visit, inode: &StoredInode) -> bool {
         match visit.parent {
             None => inode.attributes.link_count > 0,
-            Some(parent) => inode.parent.is_none_or(|stored_parent| {
-                stored_parent == parent && visit.inode != self.walk.request.query.top_inode
-            }),
+            Some(parent) => inode
+                .parent
+                .is_none_or(|stored_parent| stored_parent == parent && visit.inode != self.walk.top_inode),
         }
     }
 

@@ -138,7 +138,11 @@ impl Fixture {
 
     async fn create_query(&self, top_path: impl AsRef<Path>, filter: Filter) -> Query {
         let top_name = top_path.as_ref().file_name().unwrap_or_default().as_bytes().to_vec();
-        Query { top_inode: self.clients[0].resolve_path(top_path).await.unwrap(), top_name, filter }
+        Query {
+            top: logmerge_scan::Top::Inode(self.clients[0].resolve_path(top_path).await.unwrap()),
+            top_name,
+            filter,
+        }
     }
 
     /// Returns the matches in the order of `list_files`, even after an error.

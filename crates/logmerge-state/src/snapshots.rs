@@ -179,7 +179,8 @@ impl ClusterState {
                 // The snapshot that had the size of this cut has been deleted.
                 0 if is_first_of_cut => {
                     let cuts = self.get_cuts().take_while(|cut| cut.cut_number <= cut_number);
-                    cuts.map(|cut| cut.totals.stored_bytes).fold(self.get_main_tree_bytes(), u64::saturating_add)
+                    cuts.map(|cut| cut.totals.stored_bytes)
+                        .fold(self.get_main_tree_bytes(), u64::saturating_add)
                 }
                 _ => input_bytes,
             });

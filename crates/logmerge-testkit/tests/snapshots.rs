@@ -380,8 +380,11 @@ async fn schedules_keep_their_ready_snapshots_and_add_one_pending_while_merging_
         let schedule = SnapshotSchedule { interval: MINUTE, keep_count: 1 };
         fixture.admin.set_snapshot_schedule(name, Some(schedule)).await.unwrap();
     }
-    let count_pending = |list: &SnapshotList| list.snapshots.iter().filter(|other| other.tree == SnapshotTree::Pending).count();
-    let ready_list = fixture.wait_for_list(|list| list.snapshots.len() == 2 && count_pending(list) == 0).await;
+    let count_pending = |list: &SnapshotList| {
+        list.snapshots.iter().filter(|other| other.tree == SnapshotTree::Pending).count()
+    };
+    let ready_list =
+        fixture.wait_for_list(|list| list.snapshots.len() == 2 && count_pending(list) == 0).await;
     fixture.admin.set_merge_paused(true).await.unwrap();
     for index in 0..4 {
         fixture.write_files("file", index + 1, 100).await;
@@ -390,11 +393,15 @@ async fn schedules_keep_their_ready_snapshots_and_add_one_pending_while_merging_
     let list = fixture.admin.list_snapshots().await.unwrap();
     assert!(list.snapshots.starts_with(&ready_list.snapshots), "{list:?}");
     assert_eq!((list.snapshots.len(), count_pending(&list)), (3, 1));
-    assert!(list.schedules.iter().all(|status| status.last_error.as_ref().unwrap().contains("still pending")));
+    assert!(
+        list.schedules.iter().all(|status| status.last_error.as_ref().unwrap().contains("still pending"))
+    );
 
     fixture.admin.set_merge_paused(false).await.unwrap();
     let is_current = |list: &SnapshotList| {
-        list.snapshots.len() == 2 && count_pending(list) == 0 && list.schedules.iter().all(|status| status.last_error.is_none())
+        list.snapshots.len() == 2
+            && count_pending(list) == 0
+            && list.schedules.iter().all(|status| status.last_error.is_none())
     };
     for snapshot in fixture.wait_for_list(is_current).await.snapshots {
         assert_eq!(fixture.read_snapshot(&snapshot).await.len(), 4);
@@ -481,8 +488,13 @@ async fn truncations_and_hole_punches_add_data_only_while_it_fits() {
 #[tokio::test(start_paused = true)]
 async fn schedules_together_keep_fewer_snapshots_than_the_limit() {
     let fixture = Fixture::start().await;
-    for (name, keep_count, is_valid) in [("a", 1000, true), ("b", 24, false), ("b", 23, true), ("a", 999, true)] {
-        let result = fixture.admin.set_snapshot_schedule(name, Some(SnapshotSchedule { interval: MINUTE, keep_count })).await;
+    for (name, keep_count, is_valid) in
+        [("a", 1000, true), ("b", 24, false), ("b", 23, true), ("a", 999, true)]
+    {
+        let result = fixture
+            .admin
+            .set_snapshot_schedule(name, Some(SnapshotSchedule { interval: MINUTE, keep_count }))
+            .await;
         assert_eq!(result.is_ok(), is_valid, "name={name}, keep_count={keep_count}");
     }
 }

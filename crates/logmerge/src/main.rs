@@ -206,6 +206,9 @@ fn main() -> std::process::ExitCode {
         eprintln!("{}{error:#}", process::ERROR_PREFIX);
     }
     _ = service_manager::notify_failure(&format!("{error:#}"));
+    if error.is::<commands::scan::MissingClientsError>() {
+        return commands::scan::MissingClientsError::EXIT_STATUS.into();
+    }
     if service_manager::is_refusal(&error) { refusal_status.into() } else { std::process::ExitCode::FAILURE }
 }
 

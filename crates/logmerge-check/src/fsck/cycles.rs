@@ -41,7 +41,8 @@ impl CycleFinder {
     /// Returns one directory of each cycle.
     pub async fn report_cycles(mut self, checker: &Checker) -> BTreeSet<InodeNumber> {
         self.unmerged_parents.sort_unstable();
-        let walks = futures::stream::iter(&self.start_directories).map(|start| self.walk_ancestors(checker, InodeNumber(start)));
+        let walks = futures::stream::iter(&self.start_directories)
+            .map(|start| self.walk_ancestors(checker, InodeNumber(start)));
         walks.buffer_unordered(MAX_CONCURRENT_WALKS).filter_map(std::future::ready).collect().await
     }
 

@@ -61,11 +61,23 @@ impl ReferenceSums {
     }
 
     /// Returns a counter for some of the buckets whose sides differ and for those of `cyclic_directories`, or `None` if there are none.
-    pub fn select_mismatched_buckets(&self, inode_count: u64, cyclic_directories: BTreeSet<InodeNumber>) -> Option<ExactCounts> {
-        let bucket_count = (MAX_EXAMINED_INODES / (inode_count / BUCKET_COUNT as u64 + 1)).max(MIN_EXAMINED_BUCKETS);
+    pub fn select_mismatched_buckets(
+        &self,
+        inode_count: u64,
+        cyclic_directories: BTreeSet<InodeNumber>,
+    ) -> Option<ExactCounts> {
+        let bucket_count =
+            (MAX_EXAMINED_INODES / (inode_count / BUCKET_COUNT as u64 + 1)).max(MIN_EXAMINED_BUCKETS);
         let mismatched = (0..BUCKET_COUNT).filter(|&index| self.0[index].load(Ordering::Relaxed) != 0);
-        let bucket_indexes: BTreeSet<usize> = mismatched.take(bucket_count as usize).chain(cyclic_directories.iter().copied().map(compute_bucket_index)).collect();
-        (!bucket_indexes.is_empty()).then(|| ExactCounts { bucket_indexes, cyclic_directories, counts: Mutex::default() })
+        let bucket_indexes: BTreeSet<usize> = mismatched
+            .take(bucket_count as usize)
+            .chain(cyclic_directories.iter().copied().map(compute_bucket_index))
+            .collect();
+        (!bucket_indexes.is_empty()).then(|| ExactCounts {
+            bucket_indexes,
+            cyclic_directories,
+            counts: Mutex::default(),
+        })
     }
 }
 
@@ -112,10 +124,12 @@ impl ExactCounts {
 
     pub fn report_mismatches(&self, problems: &ProblemLog) {
         let counts = self.counts.lock();
-        let links = Vec::from_iter(counts.iter().filter(|((_, reference), _)| *reference != Reference::Orphan));
+        let links =
+            Vec::from_iter(counts.iter().filter(|((_, reference), _)| *reference != Reference::Orphan));
         for links in links.chunk_by(|(left, _), (right, _)| left.0 == right.0) {
             let (&(inode, _), counts) = (links[0].0, links.iter().map(|(_, count)| *count));
-            if !counts.clone().any(ReferenceCount::is_mismatched) && !self.cyclic_directories.contains(&inode) {
+            if !counts.clone().any(ReferenceCount::is_mismatched) && !self.cyclic_directories.contains(&inode)
+            {
                 continue;
             }
             let link_count = counts.clone().map(|count| count.expected).sum();

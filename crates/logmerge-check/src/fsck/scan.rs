@@ -138,7 +138,9 @@ impl Checker {
         if let Some(table) = &self.roots.usage {
             usage.report_mismatches(table, &self.problems);
         }
-        if let Some(counts) = sums.select_mismatched_buckets(totals.inode_count, cyclic_directories).map(Arc::new) {
+        if let Some(counts) =
+            sums.select_mismatched_buckets(totals.inode_count, cyclic_directories).map(Arc::new)
+        {
             self.run_pass(2, counts.clone(), report_progress).await;
             counts.report_mismatches(&self.problems);
         }

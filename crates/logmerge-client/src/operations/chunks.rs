@@ -110,7 +110,9 @@ impl Operation<'_> {
         let length = chunk.length_bytes();
         let mut uses_delete_credit = is_removal(&chunk);
         if self.uses_delete_credit && self.lacks_space() {
-            if !uses_delete_credit && let Some(unjoined_chunk) = Some(splice(Joining::WithoutZeros)).filter(is_removal) {
+            if !uses_delete_credit
+                && let Some(unjoined_chunk) = Some(splice(Joining::WithoutZeros)).filter(is_removal)
+            {
                 (chunk, uses_delete_credit) = (unjoined_chunk, true);
             }
             if uses_delete_credit {
@@ -133,7 +135,9 @@ impl Operation<'_> {
     fn lacks_space(&self) -> bool {
         let window = self.shared.settings().lease * SPACE_REFUSAL_LEASES;
         self.context.as_ref().is_some_and(|context| context.lacks_space)
-            || [CreditKind::Items, CreditKind::Data].into_iter().any(|kind| self.state.credit.has_space_refusal(kind, u64::MAX, window))
+            || [CreditKind::Items, CreditKind::Data]
+                .into_iter()
+                .any(|kind| self.state.credit.has_space_refusal(kind, u64::MAX, window))
     }
 
     /// Whether a chunk of `length` bytes that references no block is committed without one.

@@ -188,7 +188,8 @@ impl<'a> Runner<'a> {
                 if kind == CreditKind::Data {
                     context.reserved_credit[CreditKind::Items as usize] = 0;
                 }
-                self.has_optional_growth = kind != CreditKind::Deletes && cost[CreditKind::Deletes as usize] > 0;
+                self.has_optional_growth =
+                    kind != CreditKind::Deletes && cost[CreditKind::Deletes as usize] > 0;
                 if self.has_optional_growth {
                     context.reserved_credit[CreditKind::Deletes as usize] = 0;
                 }
@@ -272,7 +273,9 @@ impl<'a> Runner<'a> {
             Wait::StateChange(changed) => changed.await,
             Wait::Grant(granted) => drop(granted.await),
             Wait::Credit(refusal) => match (refusal.await, self.shared.options.backlog_policy) {
-                (Ok(CreditRefusal::NoSpace), _) if self.has_optional_growth && !self.lacks_space => self.lacks_space = true,
+                (Ok(CreditRefusal::NoSpace), _) if self.has_optional_growth && !self.lacks_space => {
+                    self.lacks_space = true
+                }
                 (Ok(CreditRefusal::NoSpace), _) => return Err(ClientError::NoSpace),
                 (Ok(CreditRefusal::BacklogFull), BacklogPolicy::Fail) if !self.is_replay => {
                     return Err(ClientError::BacklogFull);

@@ -40,7 +40,8 @@ fn append_extent(chunk: &mut Chunk, extent: Extent, joining: Joining) {
         *last_length += length;
     } else if let Some(last) = chunk.extents.last_mut()
         && last.length_bytes() + extent.length_bytes() <= MAX_JOINED_BYTES
-        && let Some((first, second)) = get_memory_contents(last, joining).zip(get_memory_contents(&extent, joining))
+        && let Some((first, second)) =
+            get_memory_contents(last, joining).zip(get_memory_contents(&extent, joining))
     {
         *last = Extent::Inline([first, second].concat().into());
     } else {
@@ -65,7 +66,13 @@ fn append_range(chunk: &mut Chunk, source: &Chunk, range: Range<usize>, joining:
 }
 
 /// Returns `chunk` with `extent` at `offset`, and without the bytes from `end_offset` on.
-pub(super) fn splice_extent(chunk: &Chunk, offset: usize, extent: Extent, end_offset: usize, joining: Joining) -> Chunk {
+pub(super) fn splice_extent(
+    chunk: &Chunk,
+    offset: usize,
+    extent: Extent,
+    end_offset: usize,
+    joining: Joining,
+) -> Chunk {
     let (mut spliced, extent_end) = (Chunk::default(), offset + extent.length_bytes());
     assert!(extent_end <= CHUNK_BYTES, "extent ends past its chunk (extent_end={extent_end})");
     append_range(&mut spliced, chunk, 0..offset, joining);
@@ -102,7 +109,9 @@ pub(super) fn needs_rewrite(chunk: &Chunk) -> bool {
         }
     }
     // The commit may add a block.
-    chunk.list_blocks().len() >= MAX_BLOCK_COUNT || chunk.extents.len() > MAX_EXTENT_COUNT || unused_bytes > used_bytes
+    chunk.list_blocks().len() >= MAX_BLOCK_COUNT
+        || chunk.extents.len() > MAX_EXTENT_COUNT
+        || unused_bytes > used_bytes
 }
 
 /// Returns `chunk`, whose bytes are `contents`, without blocks. Its zeros stay unstored, so that it does not grow.

@@ -51,7 +51,8 @@ pub async fn mount_snapshots(
 ) -> io::Result<SnapshotMount> {
     let mount_time = std::time::UNIX_EPOCH.elapsed().map_or(0, |duration| duration.as_nanos() as u64);
     let nodes = NodeTable::new(environment.random.generate_u64());
-    let tree = Arc::new(SnapshotTree::new(Catalog::load(source, cache).await?, nodes, Timestamp::from(mount_time)));
+    let tree =
+        Arc::new(SnapshotTree::new(Catalog::load(source, cache).await?, nodes, Timestamp::from(mount_time)));
     let thread_count = options.get_thread_count()?;
     let threads = RequestThreads::new(environment, thread_count, !options.no_thread_placement)?;
     let (path, options) = (mount_point.to_owned(), MountOptions { read_only: true, ..options.clone() });

@@ -28,6 +28,9 @@ pub enum SnapshotRequest {
     /// Administrators. Makes retained data blocks current again, and ignores other blocks. Answered by `Done`.
     #[serde(with = "VariantSince::<6>")]
     ReviveBlocks(Vec<BlockRef>),
+    /// Administrators. Asks every client to commit, and waits for most of a lease. Answered by `BarrierOutcome`.
+    #[serde(with = "VariantSince::<6>")]
+    RunCommitBarrier(()),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -36,6 +39,17 @@ pub enum SnapshotResponse {
     InProgress,
     Created(SnapshotInfo),
     List(SnapshotList),
+    #[serde(with = "VariantSince::<6>")]
+    BarrierOutcome(UncommittedClients),
+}
+
+/// The clients whose returned calls may be uncommitted after a request to commit.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct UncommittedClients {
+    /// Those that died, were fenced or lost changes. No mount sees such calls.
+    pub missing_clients: Vec<MissingClient>,
+    /// The registered ones that have not answered in time.
+    pub late_clients: Vec<MissingClient>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use std::time::Duration;
 use logmerge_format::{HybridTime, SnapshotId, Version};
 use logmerge_raft::NotLeader;
 use logmerge_rpc::messages::{
-    MAX_SCHEDULE_COUNT, MAX_SNAPSHOT_COUNT, ScheduleStatus, ServerError, SnapshotList, SnapshotRequest, SnapshotResponse,
-    SnapshotSchedule, check_schedule_name, check_snapshot_name,
+    MAX_SCHEDULE_COUNT, MAX_SNAPSHOT_COUNT, ScheduleStatus, ServerError, SnapshotList, SnapshotRequest,
+    SnapshotResponse, SnapshotSchedule, check_schedule_name, check_snapshot_name,
 };
 use logmerge_runtime::{Counter, DurationHistogram, Gauge, Metrics};
 use logmerge_state::{ClusterState, Command, ScheduleState, SnapshotCommand};
@@ -163,6 +163,12 @@ impl Leader {
             SnapshotRequest::ReviveBlocks(_) if self.leadership.version() < Version::BLOCK_REVIVAL => {
                 return Err(ServerError::NotLeader { leader: None });
             }
+            SnapshotRequest::RunCommitBarrier(()) => {
+                let clients = self.sessions.run_commit_barrier().await;
+                // A deposed leader may not know of the newest clients.
+                self.read_confirmed_state().await?;
+                return Ok(SnapshotResponse::BarrierOutcome(clients));
+            }
             SnapshotRequest::ReviveBlocks(blocks) => {
                 self.propose_command(Command::Snapshot(SnapshotCommand::ReviveBlocks(blocks))).await?;
             }
@@ -219,7 +225,8 @@ impl Leader {
                 return Err(ServerError::Rejected(reason));
             }
             let other_keep_count: u32 = other_schedules.values().map(|other| other.schedule.keep_count).sum();
-            let previous_keep_count = state.snapshots.schedules().get(&name).map_or(0, |old| old.schedule.keep_count);
+            let previous_keep_count =
+                state.snapshots.schedules().get(&name).map_or(0, |old| old.schedule.keep_count);
             if schedule.keep_count > previous_keep_count
                 && (other_keep_count + schedule.keep_count) as usize >= MAX_SNAPSHOT_COUNT
             {
@@ -283,7 +290,8 @@ impl Leader {
             let state = self.leadership.read_async(ClusterState::clone_without_log_index).await;
             let (expired_ids, schedules) =
                 (list_expired_snapshots(&state), state.snapshots.schedules().clone());
-            let pending_name = state.snapshots.iterate_pending().last().map(|(_, other)| other.spec.name.clone());
+            let pending_name =
+                state.snapshots.iterate_pending().last().map(|(_, other)| other.spec.name.clone());
             drop(state);
             for id in expired_ids {
                 self.leadership.propose(Command::Snapshot(SnapshotCommand::Delete(id))).await?;
@@ -296,14 +304,16 @@ impl Leader {
                 let retry_delay = retry_times.get(name).map_or(Duration::ZERO, |time| *time - Instant::now());
                 (compute_delay(*state, now).max(retry_delay), state.last_creation_time, name)
             });
-            let due_names = Vec::from_iter(delays.clone().filter(|(delay, ..)| delay.is_zero()).map(|(.., name)| name));
+            let due_names =
+                Vec::from_iter(delays.clone().filter(|(delay, ..)| delay.is_zero()).map(|(.., name)| name));
             failure_times.retain(|name, _| pending_name.is_some() && due_names.contains(&name));
             match delays.min() {
                 None => jobs.schedules_changed.notified().await,
                 Some(_) if let Some(pending_name) = pending_name => {
                     for name in due_names {
                         self.merge_request.notify_one();
-                        let failure_time = failure_times.entry(name.clone()).or_insert(Instant::now() + self.lease());
+                        let failure_time =
+                            failure_times.entry(name.clone()).or_insert(Instant::now() + self.lease());
                         if Instant::now() >= *failure_time {
                             *failure_time += self.lease();
                             self.record_delayed_schedule(name, &pending_name);

@@ -40,7 +40,10 @@ pub(crate) fn compute_merge_reserve(capacity_bytes: u64) -> u64 {
 /// The space that merging can use up because snapshots keep the nodes that it replaces. Until the next snapshot is merged, that is
 /// what the newest merged one shares with the main tree. Each pending one will then share a whole tree.
 pub(crate) fn compute_snapshot_reserve(state: &ClusterState) -> u64 {
-    state.get_shared_tree_bytes().saturating_add(state.compute_pending_tree_bytes()).min(state.get_capacity_bytes())
+    state
+        .get_shared_tree_bytes()
+        .saturating_add(state.compute_pending_tree_bytes())
+        .min(state.get_capacity_bytes())
 }
 
 /// The used bytes and the snapshot reserve. A merge of the same items does not raise their sum.
@@ -99,7 +102,9 @@ impl ClusterLoad {
     }
 
     pub fn compute_delete_reserve(&self) -> u64 {
-        (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT).max(MIN_DELETE_RESERVE_BYTES).min(self.capacity_bytes / 16)
+        (self.capacity_bytes / 100 * DELETE_RESERVE_PERCENT)
+            .max(MIN_DELETE_RESERVE_BYTES)
+            .min(self.capacity_bytes / 16)
     }
 
     /// Space for new changes, once the reserves and the main tree copy of the backlog are set aside.

@@ -9,7 +9,9 @@ use std::sync::atomic::Ordering;
 
 use logmerge_format::{HybridTime, SnapshotId};
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{CreditKind, MAX_NAMED_CLIENTS, MAX_SNAPSHOT_COUNT, MissingClient};
+use logmerge_rpc::messages::{
+    CreditKind, MAX_NAMED_CLIENTS, MAX_SNAPSHOT_COUNT, MissingClient, UncommittedClients,
+};
 use logmerge_state::{ClusterState, Command, Output, SnapshotCommand, SnapshotSpec};
 use tokio::time::{Instant, sleep};
 
@@ -46,7 +48,8 @@ impl SnapshotOrigin {
             Self::Request { .. } => 0,
             Self::Schedule { .. } => load.compute_delete_reserve() / 2,
         };
-        let [used_bytes, stored_bytes] = [load.used_bytes, load.stored_bytes].map(|bytes| bytes.saturating_sub(borrowed_bytes));
+        let [used_bytes, stored_bytes] =
+            [load.used_bytes, load.stored_bytes].map(|bytes| bytes.saturating_sub(borrowed_bytes));
         ClusterLoad { used_bytes, stored_bytes, ..load }
     }
 
@@ -84,7 +87,12 @@ impl Context {
     }
 
     /// Disregards credit and dead blocks, whose space returns by itself.
-    fn check_creation(&self, state: &ClusterState, origin: &SnapshotOrigin, name: &str) -> Result<(), String> {
+    fn check_creation(
+        &self,
+        state: &ClusterState,
+        origin: &SnapshotOrigin,
+        name: &str,
+    ) -> Result<(), String> {
         state.check_snapshot_creation(name)?;
         if state.snapshots.by_id().len() >= MAX_SNAPSHOT_COUNT {
             return Err(format!("too many snapshots; delete one first (max_count={MAX_SNAPSHOT_COUNT})"));
@@ -132,7 +140,8 @@ impl Context {
             let (state, creation_time) = (read_state().await, self.reference_clock.get_wall_time());
             let name = origin.build_name(creation_time);
             self.check_creation(&state, origin, &name).map_err(CreationError::Refused)?;
-            let (has_space, has_open_logs) = (self.try_reserve_space(&state, origin), state.has_open_intent_logs());
+            let (has_space, has_open_logs) =
+                (self.try_reserve_space(&state, origin), state.has_open_intent_logs());
             if has_space && !has_open_logs {
                 break (name, creation_time);
             }
@@ -162,6 +171,14 @@ impl Context {
 }
 
 impl SessionService {
+    /// The first step alone, for a scan. It ends before the sender repeats its request.
+    pub async fn run_commit_barrier(&self) -> UncommittedClients {
+        let deadline = Instant::now() + self.context.environment.settings.lease * 3 / 4;
+        let BarrierOutcome { missing_clients, late_clients } =
+            self.context.commit_all_clients(deadline).await;
+        UncommittedClients { missing_clients, late_clients }
+    }
+
     /// Creates a snapshot, unless one has `nonce`. Calls must not overlap.
     pub async fn create_snapshot(
         &self,

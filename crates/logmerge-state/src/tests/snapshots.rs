@@ -390,7 +390,9 @@ fn revived_block_is_current_and_outlives_the_snapshot_that_retained_it() {
             let mut block_ids = newest_ids.cloned().unwrap_or_default();
             block_ids.retain(|_| random.random_ratio(1, 10));
             model.apply_snapshot_command(SnapshotCommand::ReviveBlocks(to_references(&block_ids)));
-            model.data_ids.extend(block_ids.iter().filter(|id| model.published_counts.contains_key(&id.segment_id)));
+            model
+                .data_ids
+                .extend(block_ids.iter().filter(|id| model.published_counts.contains_key(&id.segment_id)));
             model.assert_ledger();
         }
     }

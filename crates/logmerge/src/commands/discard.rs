@@ -115,7 +115,9 @@ async fn repair_namespace(
             print_line(format!("creating a directory again, for root with mode 0700 (inode={inode})"))?;
             file_system.recreate_directory(inode).await.with_context(|| describe_failure(inode))?;
         }
-        for (&inode, links) in mislinked_inodes.iter().filter(|(inode, _)| !missing_directories.contains(inode)) {
+        for (&inode, links) in
+            mislinked_inodes.iter().filter(|(inode, _)| !missing_directories.contains(inode))
+        {
             let result = file_system.repair_links(inode, links.link_count, &links.entry_keys).await;
             let deleted_keys = result.with_context(|| describe_failure(inode))?;
             let name_count = links.entry_keys.len() - deleted_keys.len();
@@ -125,7 +127,9 @@ async fn repair_namespace(
         for (&inode, &link_count) in &nameless_inodes {
             let directory = match found_directory {
                 Some(directory) => directory,
-                None => *found_directory.insert(file_system.mkdir(InodeNumber::ROOT, &name, 0o700).await?.inode),
+                None => {
+                    *found_directory.insert(file_system.mkdir(InodeNumber::ROOT, &name, 0o700).await?.inode)
+                }
             };
             print_line(format!("linking a file without a name (path=/{name}/{})", inode.0))?;
             let result = file_system.link_nameless_inode(inode, link_count, directory).await;

@@ -108,3 +108,19 @@ fn snapshot_diff_lists_each_kind_of_change() {
     assert_eq!(cluster.run_command("snapshot diff new new"), "");
     cluster.assert_command_fails("snapshot diff old missing", "no such snapshot");
 }
+
+#[test]
+fn path_in_the_file_system_is_resolved_as_through_a_mount() {
+    let cluster = Cluster::start("--mounts 1");
+    cluster.run_script(&format!(
+        "{CREATE_TREE}; ln -s /top/a absolute; ln -s ../deep a/deep/self; ln -s loop loop"
+    ));
+    for path in ["/top/directory-link/deep/", "/top/absolute/deep/self/.", "//../top/a-b/../a/deep/deeper/.."]
+    {
+        assert_eq!(cluster.run_command(&format!("find {path} --type f")).lines().count(), 1, "path={path}");
+    }
+    cluster.assert_command_fails("find /top/sparse/", "Not a directory");
+    cluster.assert_command_fails("find /top/dangling", "No such file or directory");
+    cluster.assert_command_fails("find /top/loop", "Too many levels of symbolic links");
+    cluster.assert_command_fails(&format!("find /{}", "a".repeat(256)), "File name too long");
+}

@@ -110,7 +110,7 @@ impl Arguments {
 
 pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Result<()> {
     let Arguments { max_depth, owner_kind, ref scan, .. } = arguments;
-    let table = scan
+    let (table, missing_clients) = scan
         .run_scan(options, &create_progress_bar(), async |transport, query, scan_options, report_progress| {
             measure_usage(transport, query, max_depth, owner_kind, scan_options, report_progress).await
         })
@@ -124,5 +124,5 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     };
     table.write_rows(write_row).map_err(convert_error)?;
     output.flush()?;
-    scan.check_skipped_names(skipped_names)
+    scan.check_completeness(skipped_names, missing_clients)
 }

@@ -91,10 +91,11 @@ pub async fn run(
     });
     let max_depth = max_depth.unwrap_or(usize::MAX);
     let find_options = FindOptions { min_depth, max_depth, needs_attributes: is_json };
-    let skipped_names = scan
+    let (skipped_names, missing_clients) = scan
         .run_scan(options, &progress_bar, async |transport, query, scan_options, report_progress| {
-            find_files(transport, query, find_options, scan_options, write_matches, report_progress).await
+            find_files(transport, query, find_options, scan_options, write_matches.clone(), report_progress)
+                .await
         })
         .await?;
-    scan.check_skipped_names(skipped_names)
+    scan.check_completeness(skipped_names, missing_clients)
 }

@@ -6,6 +6,7 @@ mod filter;
 pub mod find;
 
 use std::borrow::Cow;
+use std::fmt;
 use std::num::NonZeroUsize;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
@@ -14,15 +15,35 @@ use std::time::Duration;
 use anyhow::bail;
 use indicatif::{HumanCount, ProgressBar, ProgressFinish, ProgressStyle};
 use logmerge_admin::AdminClient;
-use logmerge_format::InodeNumber;
-use logmerge_fs::{FileSystem, Options};
 use logmerge_rpc::Transport;
-use logmerge_scan::{ProgressCallback, Query, ScanError, ScanOptions, ScanProgress, SkippedNames};
+use logmerge_rpc::messages::MissingClient;
+use logmerge_scan::{ProgressCallback, Query, ScanError, ScanOptions, ScanProgress, SkippedNames, Top};
 
 use self::filter::FilterArguments;
 use crate::options::GlobalOptions;
-use crate::path_arguments::{is_below_mount, resolve_mounted_path, resolve_unmounted_path};
-use crate::process::format_node_name;
+use crate::path_arguments::{check_unmounted_path, is_below_mount, resolve_mounted_path};
+
+/// The attempts of a scan whose path is replaced while it starts.
+const MAX_ATTEMPT_COUNT: u32 = 5;
+
+/// The error after the whole output of a scan that may lack calls which have returned.
+#[derive(Debug)]
+pub struct MissingClientsError(Vec<MissingClient>);
+
+impl MissingClientsError {
+    pub const EXIT_STATUS: u8 = 3;
+}
+
+impl fmt::Display for MissingClientsError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (count, MissingClient { client_id, name }) = (self.0.len(), &self.0[0]);
+        write!(
+            formatter,
+            "the output may lack the last changes of clients that are fenced or have not committed; if the host of one has \
+             crashed, run `logmerge clients evict ID` (client_count={count}, client_id={client_id}, client_name={name:?})"
+        )
+    }
+}
 
 #[derive(clap::Args)]
 struct ScanArguments {
@@ -41,7 +62,7 @@ struct ScanArguments {
     /// Where a large scan keeps its tables, in files without names
     #[arg(long, value_name = "DIR", default_value = logmerge_fs::TEMPORARY_DIRECTORY)]
     temporary_directory: PathBuf,
-    /// How long to wait for a leader
+    /// How long to wait for a leader, and for the clients' commits
     #[arg(long, value_name = "DURATION", default_value = "1min", value_parser = humantime::parse_duration)]
     timeout: Duration,
     #[command(flatten)]
@@ -88,23 +109,21 @@ impl ScanArguments {
         if self.print0 { 0 } else { b'\n' }
     }
 
-    async fn resolve_path(&self, transport: &Transport) -> anyhow::Result<InodeNumber> {
-        if is_below_mount(&self.path)? {
-            return resolve_mounted_path(transport.config(), &self.path).await;
+    async fn locate_top(&self, transport: &Transport) -> anyhow::Result<Top> {
+        let path = self.path.clone();
+        if !is_below_mount(&path)? {
+            return check_unmounted_path(&path).map(|()| Top::Path(path));
         }
-        let client_options = Options::for_mount(format_node_name("scan"));
-        let client = FileSystem::connect(transport.clone(), client_options).await?;
-        let result = resolve_unmounted_path(&client, &self.path).await;
-        client.close().await?;
-        result
+        Ok(Top::MountedPath { inode: resolve_mounted_path(transport.config(), &path).await?, path })
     }
 
+    /// Also returns the clients whose last calls the result may lack.
     async fn run_scan<T>(
         &self,
         options: &GlobalOptions,
         progress_bar: &ProgressBar,
-        scan: impl AsyncFnOnce(&Transport, &Query, &ScanOptions, ProgressCallback<'_>) -> Result<T, ScanError>,
-    ) -> anyhow::Result<T> {
+        scan: impl AsyncFn(&Transport, &Query, &ScanOptions, ProgressCallback<'_>) -> Result<T, ScanError>,
+    ) -> anyhow::Result<(T, Vec<MissingClient>)> {
         let (transport, filter) = (options.create_admin_transport()?, self.filter.build_filter()?);
         let scan_options = ScanOptions {
             concurrency: NonZeroUsize::try_from(usize::from(self.concurrency))?,
@@ -121,16 +140,18 @@ impl ScanArguments {
         };
         let admin = AdminClient::new(transport.clone(), self.timeout);
         let resolve_and_scan = async {
-            let top_inode = self.resolve_path(&transport).await?;
-            if let Some(clients) = admin.commit_all_clients().await?.filter(|clients| !clients.is_empty()) {
-                let (count, name) = (clients.len(), &clients[0].name);
-                eprintln!(
-                    "warning: the result lacks the latest changes of clients that have not committed in time \
-                     (client_count={count}, client_name={name:?})"
-                );
+            let mut attempt_count = 0;
+            loop {
+                attempt_count += 1;
+                let top = self.locate_top(&transport).await?;
+                let missing_clients = admin.wait_for_client_commits().await?;
+                let query =
+                    Query { top, top_name: get_last_name(&self.path).to_vec(), filter: filter.clone() };
+                match scan(&transport, &query, &scan_options, &report_progress).await {
+                    Err(ScanError::TopReplaced(_)) if attempt_count < MAX_ATTEMPT_COUNT => {}
+                    result => return Ok((result.map_err(convert_error)?, missing_clients)),
+                }
             }
-            let query = Query { top_inode, top_name: get_last_name(&self.path).to_vec(), filter };
-            scan(&transport, &query, &scan_options, &report_progress).await.map_err(convert_error)
         };
         let warn = |error| progress_bar.suspend(|| eprintln!("waiting: {error}"));
         let result = admin.run_with_leader(resolve_and_scan, warn).await;
@@ -138,10 +159,16 @@ impl ScanArguments {
         result?
     }
 
-    fn check_skipped_names(&self, SkippedNames { count, example_path }: SkippedNames) -> anyhow::Result<()> {
-        let Some(path) = example_path.map(|path| path.to_path(&self.path)) else { return Ok(()) };
-        bail!(
-            "skipped names whose inodes are missing or inconsistent; run `logmerge fsck` (count={count}, path={path:?})"
-        )
+    fn check_completeness(
+        &self,
+        SkippedNames { count, example_path }: SkippedNames,
+        missing_clients: Vec<MissingClient>,
+    ) -> anyhow::Result<()> {
+        if let Some(path) = example_path.map(|path| path.to_path(&self.path)) {
+            bail!(
+                "skipped names whose inodes are missing or inconsistent; run `logmerge fsck` (count={count}, path={path:?})"
+            );
+        }
+        if missing_clients.is_empty() { Ok(()) } else { bail!(MissingClientsError(missing_clients)) }
     }
 }
