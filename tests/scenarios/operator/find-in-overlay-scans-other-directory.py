@@ -21,7 +21,15 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         path.mkdir(parents=True)
     (other / "unrelated").touch()
     (lower / "data/sample").touch()
-    run_command("mount", "-t", "overlay", "overlay", "-o", f"lowerdir={lower},upperdir={upper},workdir={work},xino=off", merged)
+    run_command(
+        "mount",
+        "-t",
+        "overlay",
+        "overlay",
+        "-o",
+        f"lowerdir={lower},upperdir={upper},workdir={work},xino=off",
+        merged,
+    )
     # Each directory that the overlay creates or looks up advances its counter.
     counter = 0
     while counter < other.stat().st_ino - 1:

@@ -48,7 +48,10 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
         corrupt_first_new_leaf(cluster.get_path(store), kept_block_ids)
     cluster.start_nodes(cluster.stores)
     cluster.check_command("merge", "resume")
-    require(wait_until(lambda: all(store["up"] for store in cluster.get_status()["stores"]), 30), "the stores did not start")
+    require(
+        wait_until(lambda: all(store["up"] for store in cluster.get_status()["stores"]), 30),
+        "the stores did not start",
+    )
     discard_lost_metadata(cluster, is_control)
 
     mount_point = cluster.start_mount(0)

@@ -28,7 +28,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     results.mkdir()
     for name, contents in CONTENTS.items():
         (results / name).write_bytes(contents)
-    cluster.check_command("snapshot", "schedule", "set", "regular", f"--every={INTERVAL_SECONDS}s", f"--keep={KEEP_COUNT}")
+    cluster.check_command(
+        "snapshot", "schedule", "set", "regular", f"--every={INTERVAL_SECONDS}s", f"--keep={KEEP_COUNT}"
+    )
     time.sleep(INTERVAL_SECONDS * 2)
     lose_first_leaf(cluster, lambda: (results / "log").write_text("finished"), is_control)
     print("when merging stops:", cluster.check_command("snapshot", "list"), sep="\n")

@@ -10,8 +10,13 @@ from pathlib import Path
 
 from fixture.isolation import run_scenario
 from fixture.loopback_cluster import start_servers_and_stores
+from fixture.operator_fixtures import (
+    count_readable_files,
+    discard_lost_metadata,
+    lose_first_leaf,
+    start_snapshot_mount,
+)
 from fixture.processes import require, run_command
-from fixture.operator_fixtures import count_readable_files, discard_lost_metadata, lose_first_leaf, start_snapshot_mount
 
 CONTENTS = {f"sample-{index}": os.urandom(100_000) for index in range(10)}
 
@@ -39,7 +44,10 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     cluster.check_command("snapshot", "delete", "before")
     time.sleep(8)
     print(cluster.check_command("snapshot", "list"))
-    paths = [cluster.start_mount(1) / "results", start_snapshot_mount(cluster, "snapshots-1")[0] / "after/results"]
+    paths = [
+        cluster.start_mount(1) / "results",
+        start_snapshot_mount(cluster, "snapshots-1")[0] / "after/results",
+    ]
     counts = [count_readable_files(path, CONTENTS) for path in paths]
     print(f"expected: readable files in the file system and in the snapshot `after`: {[len(CONTENTS)] * 2}")
     print(f"actual: {counts}")
