@@ -82,6 +82,11 @@ impl Snapshots {
         &self.schedules
     }
 
+    /// Whether a schedule has created a snapshot, and there is any snapshot.
+    pub fn has_started_schedule(&self) -> bool {
+        !self.by_id.is_empty() && self.schedules.values().any(|state| state.last_creation_time.is_some())
+    }
+
     /// Newest first.
     pub fn iterate_pending(&self) -> impl Iterator<Item = (SnapshotId, &Snapshot)> {
         let snapshots = self.by_id.iter().rev().map(|(id, snapshot)| (*id, snapshot));

@@ -75,6 +75,8 @@ pub(super) struct ClusterLoad {
     pub parent_leaf_bytes: u64,
     /// See [`compute_snapshot_reserve`].
     pub snapshot_bytes: u64,
+    /// The least reserve of a schedule's next snapshot. Only deletes may take its space, so that a full file system stops no schedule.
+    pub next_snapshot_bytes: u64,
     pub is_merge_paused: bool,
 }
 
@@ -93,6 +95,11 @@ impl ClusterLoad {
             stored_bytes: 0,
             capacity_bytes: state.get_capacity_bytes(),
             snapshot_bytes: compute_snapshot_reserve(state),
+            next_snapshot_bytes: if state.snapshots.has_started_schedule() {
+                state.get_main_tree_bytes()
+            } else {
+                0
+            },
             is_merge_paused: state.is_merge_paused(),
         }
     }
@@ -113,10 +120,13 @@ impl ClusterLoad {
         let splice_bytes = compute_cut_limit(self.capacity_bytes) + self.parent_leaf_bytes;
         let merge_reserve =
             compute_merge_reserve(self.capacity_bytes).max(splice_bytes.min(self.capacity_bytes / 2));
+        let item_reserve = delete_reserve
+            + self.get_unmerged_bytes()
+            + self.next_snapshot_bytes.saturating_sub(self.snapshot_bytes);
         let reserved_bytes = match kind {
             CreditKind::Deletes => 0,
-            CreditKind::Items => delete_reserve + self.get_unmerged_bytes(),
-            CreditKind::Data => delete_reserve + self.get_unmerged_bytes() + ITEM_HEADROOM_BYTES,
+            CreditKind::Items => item_reserve,
+            CreditKind::Data => item_reserve + ITEM_HEADROOM_BYTES,
         };
         self.capacity_bytes
             .saturating_sub(self.used_bytes.max(self.stored_bytes) + merge_reserve + reserved_bytes)

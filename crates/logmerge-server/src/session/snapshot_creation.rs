@@ -50,7 +50,7 @@ impl SnapshotOrigin {
         };
         let [used_bytes, stored_bytes] =
             [load.used_bytes, load.stored_bytes].map(|bytes| bytes.saturating_sub(borrowed_bytes));
-        ClusterLoad { used_bytes, stored_bytes, ..load }
+        ClusterLoad { used_bytes, stored_bytes, next_snapshot_bytes: 0, ..load }
     }
 
     fn get_schedule_name(&self) -> Option<String> {
