@@ -3,67 +3,61 @@
 //! They block no request, but no grant is extended over them. A client whose uncommitted changes are all within those ranges has
 //! not been seen without them, so its replay is clean whatever it had read. Forgetting a range is always safe.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use logmerge_format::{ClientId, Key, KeyRange};
 use logmerge_rpc::messages::{LockMode, RequestId, ServerLockMessage};
-use rangemap::RangeMap;
+use logmerge_runtime::HashMap;
+use rangemap::RangeSet;
 
+use super::holders::Holders;
 use super::partition::PartitionSet;
 use super::stream::LockStream;
 use super::table::LockTable;
 
-/// In one partition. Each grant visits them all (I12).
-const MAX_CLIENT_COUNT: usize = 32;
-/// The grants that a client's ranges in one partition may keep small.
-const MAX_CONFLICT_COUNT: u32 = 1024;
+/// In one partition. Each grant can split a range. Past it, the client that expires first is forgotten (I12).
+const MAX_RANGE_COUNT: usize = 1 << 16;
+/// The search for conflicts treats the rest of its range as one after this many ranges.
+const MAX_EXAMINED_RANGES: usize = 64;
 /// As long as a client can stay silent without a fence.
 const REJOIN_LEASE_COUNT: u32 = 18;
 
 struct FencedClient {
-    id: ClientId,
     /// The next registration of its process, whose grants conflict with nothing.
     successor_id: Option<ClientId>,
     expiry: Duration,
-    conflict_count: u32,
-    ranges: RangeMap<Key, LockMode>,
 }
 
-impl FencedClient {
-    fn iter_conflicts<'a>(
-        &'a self,
-        client_id: ClientId,
-        range: &KeyRange,
-        mode: LockMode,
-    ) -> impl Iterator<Item = (&'a Key, &'a Key, LockMode)> + use<'a> {
-        let is_other = self.id != client_id && self.successor_id != Some(client_id);
-        let overlapping =
-            is_other.then(|| self.ranges.overlapping(range.to_std_range())).into_iter().flatten();
-        overlapping
-            .filter(move |(_, held)| !held.is_compatible(mode))
-            .map(|(keys, held)| (&keys.start, &keys.end, *held))
-    }
-}
-
-/// Of one partition, the oldest client first.
+/// Of one partition.
 pub(super) struct FencedRanges {
     lease: Duration,
-    clients: Vec<FencedClient>,
+    ranges: Holders,
+    clients: HashMap<ClientId, FencedClient>,
+    /// The fenced client of each successor.
+    fenced_ids: HashMap<ClientId, ClientId>,
+    expiries: BTreeSet<(Duration, ClientId)>,
 }
 
 impl FencedRanges {
     pub fn new(lease: Duration) -> Self {
-        Self { lease, clients: Vec::new() }
+        let (ranges, clients, fenced_ids, expiries) = Default::default();
+        Self { lease, ranges, clients, fenced_ids, expiries }
     }
 
-    fn find_or_add_client(&mut self, id: ClientId, now: Duration) -> &mut FencedClient {
-        let index = self.clients.iter().position(|client| client.id == id).unwrap_or_else(|| {
-            self.clients.drain(..self.clients.len().saturating_sub(MAX_CLIENT_COUNT - 1));
-            let (expiry, ranges) = (now + self.lease * REJOIN_LEASE_COUNT, RangeMap::new());
-            self.clients.push(FencedClient { id, successor_id: None, expiry, conflict_count: 0, ranges });
-            self.clients.len() - 1
-        });
-        &mut self.clients[index]
+    fn insert_client(&mut self, fenced_id: ClientId, client: FencedClient) {
+        self.remove_client_record(fenced_id);
+        self.expiries.insert((client.expiry, fenced_id));
+        self.fenced_ids.extend(client.successor_id.map(|successor_id| (successor_id, fenced_id)));
+        self.clients.insert(fenced_id, client);
+    }
+
+    /// Keeps its ranges.
+    fn remove_client_record(&mut self, fenced_id: ClientId) {
+        if let Some(FencedClient { successor_id, expiry }) = self.clients.remove(&fenced_id) {
+            self.expiries.remove(&(expiry, fenced_id));
+            successor_id.and_then(|successor_id| self.fenced_ids.remove(&successor_id));
+        }
     }
 
     /// Call it while `fenced_id` still holds `locks`.
@@ -74,57 +68,79 @@ impl FencedRanges {
         now: Duration,
     ) {
         for (_, range, mode) in locks.into_iter().filter(|lock| lock.2 != LockMode::Shared) {
-            self.find_or_add_client(fenced_id, now).ranges.insert(range.to_std_range(), mode);
+            if !self.clients.contains_key(&fenced_id) {
+                let expiry = now + self.lease * REJOIN_LEASE_COUNT;
+                self.insert_client(fenced_id, FencedClient { successor_id: None, expiry });
+            }
+            // An earlier registration of its process can have the range.
+            self.restrict_conflicts(fenced_id, &range, mode);
+            self.ranges.add_lock(fenced_id, &range, mode);
         }
     }
 
-    /// The successor has a lease for its question. Its report can precede the removal of `fenced_id`.
+    /// The successor has a lease for its questions. Its report can precede the removal of `fenced_id`.
     pub fn set_successor(&mut self, fenced_id: ClientId, successor_id: ClientId, now: Duration) {
-        let expiry = now + self.lease;
-        let client = self.find_or_add_client(fenced_id, now);
-        (client.successor_id, client.expiry) = (Some(successor_id), expiry);
+        self.insert_client(
+            fenced_id,
+            FencedClient { successor_id: Some(successor_id), expiry: now + self.lease },
+        );
     }
 
     pub fn remove_expired(&mut self, now: Duration) {
-        self.clients.retain(|client| now < client.expiry && client.conflict_count < MAX_CONFLICT_COUNT);
+        let mut is_over_limit = self.ranges.count_ranges() > MAX_RANGE_COUNT;
+        while let Some(&(expiry, fenced_id)) = self.expiries.first()
+            && (std::mem::take(&mut is_over_limit) || expiry <= now)
+        {
+            self.remove_client_record(fenced_id);
+            self.ranges.remove_client(fenced_id);
+        }
+        if self.clients.is_empty() {
+            self.ranges = Holders::default();
+        }
+        self.ranges.sweep_stale_entries();
     }
 
-    /// The bounds of the ranges that a grant would end.
-    pub fn iter_conflicts(
-        &self,
+    /// The id whose ranges do not conflict with the grants of `client_id`.
+    fn get_own_id(&self, client_id: ClientId) -> ClientId {
+        self.fenced_ids.get(&client_id).copied().unwrap_or(client_id)
+    }
+
+    /// The bounds of the ranges that a grant may end.
+    pub fn iter_conflicts<'a>(
+        &'a self,
         client_id: ClientId,
-        range: &KeyRange,
+        range: &'a KeyRange,
         mode: LockMode,
-    ) -> impl Iterator<Item = (&Key, &Key)> {
-        let conflicts =
-            self.clients.iter().flat_map(move |client| client.iter_conflicts(client_id, range, mode));
-        conflicts.map(|(start, end, _)| (start, end))
+    ) -> impl Iterator<Item = (&'a Key, &'a Key)> {
+        let own_id = self.get_own_id(client_id);
+        let parts = self.ranges.iter_overlapping(range).take(MAX_EXAMINED_RANGES + 1).enumerate();
+        parts.filter_map(move |(index, (keys, holders))| match index {
+            MAX_EXAMINED_RANGES => Some((&range.start, keys.end)),
+            _ => holders.iter_conflicts(own_id, mode).next().map(|_| (keys.start, keys.end)),
+        })
     }
 
     /// Call it whenever `client_id` may read or write `range` in `mode`.
     pub fn record_grant(&mut self, client_id: ClientId, range: &KeyRange, mode: LockMode) {
-        for client in &mut self.clients {
-            let clip = |(start, end, held): (&Key, &Key, LockMode)| {
-                (start.max(&range.start).clone()..end.min(&range.end).clone(), held)
-            };
-            let conflicts = Vec::from_iter(client.iter_conflicts(client_id, range, mode).map(clip));
-            client.conflict_count += u32::from(!conflicts.is_empty());
-            for (keys, held) in conflicts {
-                match mode {
-                    LockMode::ConcurrentWrite if held.includes(mode) => client.ranges.insert(keys, mode),
-                    _ => client.ranges.remove(keys),
-                }
-            }
+        self.restrict_conflicts(self.get_own_id(client_id), range, mode);
+    }
+
+    fn restrict_conflicts(&mut self, own_id: ClientId, range: &KeyRange, mode: LockMode) {
+        let mut restrictions = Vec::new();
+        for (keys, holders) in self.ranges.iter_overlapping(range) {
+            let part = KeyRange::new(keys.start.max(&range.start).clone(), keys.end.clone());
+            restrictions.extend(holders.iter_conflicts(own_id, mode).map(|id| (id, part.clone())));
+        }
+        let retained = (mode == LockMode::ConcurrentWrite).then_some(mode);
+        for (fenced_id, part) in restrictions {
+            self.ranges.restrict_locks(fenced_id, &[(part, retained)], &RangeSet::new());
         }
     }
 
     fn is_intact(&self, successor_id: ClientId, range: &KeyRange, mode: LockMode) -> bool {
-        let keys = range.to_std_range();
-        self.clients.iter().any(|client| {
-            client.successor_id == Some(successor_id)
-                && client.ranges.gaps(&keys).next().is_none()
-                && client.ranges.overlapping(&keys).all(|(_, held)| held.includes(mode))
-        })
+        self.fenced_ids
+            .get(&successor_id)
+            .is_some_and(|fenced_id| self.ranges.is_held(*fenced_id, range, mode))
     }
 }
 
