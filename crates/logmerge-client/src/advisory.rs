@@ -101,6 +101,10 @@ impl AdvisoryLocks {
         self.held.apply_action(action, lock);
     }
 
+    pub fn record_sent_unlock(&mut self, lock: AdvisoryLock) {
+        self.held.apply_action(AdvisoryAction::Unlock, lock);
+    }
+
     fn list_owner_locks(&self, lock: &AdvisoryLock) -> Vec<AdvisoryLock> {
         self.held.iter_owner_locks(*lock).collect()
     }

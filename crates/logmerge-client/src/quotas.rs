@@ -23,8 +23,6 @@ pub(crate) struct QuotaCharge {
     pub cost: QuotaCost,
     /// Transactions are numbered from 0, those without a change included.
     pub transaction_number: u64,
-    /// The cost need not be available.
-    pub is_exempt: bool,
 }
 
 #[derive(Default)]
@@ -114,7 +112,8 @@ impl QuotaAccounts {
     /// Prefetches are sent under the lock, so that their totals arrive in order.
     pub fn try_spend_credit(
         &self,
-        QuotaCharge { cost, transaction_number, is_exempt }: &QuotaCharge,
+        QuotaCharge { cost, transaction_number }: &QuotaCharge,
+        is_exempt: impl Fn(QuotaId) -> bool,
         reserve_other_costs: impl FnOnce() -> bool,
         send_message: impl Fn(ClientMessage),
     ) -> Result<bool, QuotaId> {
@@ -122,10 +121,9 @@ impl QuotaAccounts {
             return Ok(reserve_other_costs());
         }
         let mut accounts = self.accounts.lock();
-        if !is_exempt
-            && let Some((id, _)) =
-                cost.iter().find(|(id, amount)| !accounts.entry(*id).or_default().available.contains(*amount))
-        {
+        if let Some((id, _)) = cost.iter().find(|(id, amount)| {
+            !is_exempt(*id) && !accounts.entry(*id).or_default().available.contains(*amount)
+        }) {
             return Err(*id);
         }
         if !reserve_other_costs() {

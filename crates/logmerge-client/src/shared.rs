@@ -51,6 +51,7 @@ pub(crate) struct Shared {
     pub data: Arc<DataCache>,
     pub state: StateLock,
     pub listener: RwLock<Option<Weak<dyn ClientListener>>>,
+    pub page_cache: RwLock<Option<Weak<dyn crate::PageCache>>>,
 }
 
 impl Drop for Shared {
@@ -98,6 +99,10 @@ impl Shared {
 
     pub fn get_listener(&self) -> Option<Arc<dyn ClientListener>> {
         self.listener.read().as_ref()?.upgrade()
+    }
+
+    pub fn get_page_cache(&self) -> Option<Arc<dyn crate::PageCache>> {
+        self.page_cache.read().as_ref()?.upgrade()
     }
 
     /// Waits for a stream and sends one request on it. Nothing is sent if the future is dropped.

@@ -67,8 +67,8 @@ pub use error::{Error, ErrorKind, Result};
 pub use file::{File, MAX_ATOMIC_BYTES, WriteMode, WritePosition};
 pub use file_system::{Caller, FileSystem, Kernel, Options, Usage};
 pub use logmerge_client::{
-    CachedAnswer, ExternalCache, InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock,
-    run_in_background,
+    CachedAnswer, ExternalCache, InodeEvent, InodeUse, LockMode, MAX_REPORTED_USES, MoveLock, PageCache,
+    PageState, run_in_background,
 };
 pub use logmerge_format::{
     CHUNK_BYTES, InodeNumber, MAX_NAME_BYTES, ProjectId, QuotaId, Sequence, Timestamp,

@@ -115,6 +115,11 @@ impl PageWriters {
             .collect()
     }
 
+    /// Whether a page of `inode` can have been modified under a lock of one of `holder_uids`.
+    pub fn may_depend_on_locks(&self, inode: InodeNumber, holder_uids: &BTreeSet<u32>) -> bool {
+        holder_uids.contains(&0) || !self.list_uids(inode).is_disjoint(holder_uids)
+    }
+
     /// Fails if a store into a page of `inode` may be a change that `check_uid` refuses.
     fn check_no_refusal(
         &self,
@@ -157,6 +162,11 @@ impl FileSystem {
             }))
         };
         self.run(lock_file).await
+    }
+
+    /// Registers the cache whose stores through mappings are written back before a file lock is released or tested.
+    pub fn set_page_cache(&self, cache: std::sync::Weak<dyn crate::PageCache>) {
+        self.shared.client.set_page_cache(cache);
     }
 
     /// Keeps a slow [`Kernel::invalidate_files`](crate::Kernel::invalidate_files) from causing a fence.

@@ -4,7 +4,7 @@
 //! any process of that uid may make it. So all of the uid's changes are **refused**:
 //!
 //! - After a lost advisory lock, until that is unlocked or closed. Everyone's reads and writes of its inode fail too, since the
-//!   kernel's pages are shared with the holder.
+//!   kernel's pages are shared with the holder. Root starts jobs of any uid, so a lock that it has lost refuses every uid.
 //! - After a lost operation or a changed answer, until the uid is **resumed**. No timeout would be sound.
 //! - After a failed writeback of a mapping's pages, until a sync of that handle has reported it, or the uid is resumed. The job may
 //!   have no call left on that file, and few check the result of `close`.
@@ -24,6 +24,8 @@ use parking_lot::{Mutex, RwLock};
 use crate::file_system::Shared;
 use crate::handle_status::HandleStatus;
 use crate::{Error, ErrorKind, FileSystem, Result};
+
+const LOST_ROOT_LOCK: Refusal = Refusal { uid: 0, reason: RefusalReason::LostLock };
 
 /// Stores through the mappings of `handle` that have been discarded.
 pub(crate) struct FailedWriteback {
@@ -156,7 +158,10 @@ impl Refusals {
         if !self.is_active() {
             return Ok(());
         }
-        self.check_uid_after_fence(uid)?;
+        self.check_uid_after_fence(uid).and_then(|()| self.check_writebacks(uid))
+    }
+
+    fn check_writebacks(&self, uid: u32) -> Result<()> {
         let table = self.table.read();
         table.failed_writebacks.iter().find(|writeback| writeback.uids.contains(&uid)).map_or(
             Ok(()),
@@ -169,7 +174,8 @@ impl Refusals {
 
     /// Like `check_uid`, but ignores failed writebacks.
     pub fn check_uid_after_fence(&self, uid: u32) -> Result<()> {
-        let find_refusal = || self.table.read().iter_fence_refusals().find(|refusal| refusal.uid == uid);
+        let is_of_uid = |refusal: &Refusal| refusal.uid == uid || *refusal == LOST_ROOT_LOCK;
+        let find_refusal = || self.table.read().iter_fence_refusals().find(is_of_uid);
         let Some(Refusal { reason, .. }) = self.is_active().then(find_refusal).flatten() else {
             return Ok(());
         };
@@ -197,6 +203,11 @@ impl FileSystem {
     /// The uids whose changes fail because of a fence or a failed writeback, in order. Sends no request.
     pub fn list_refusals(&self) -> Vec<Refusal> {
         self.shared.refusals.published.lock().iter().copied().collect()
+    }
+
+    /// Fails while the caller's uid is refused for a failed writeback. It does not end that refusal.
+    pub fn check_writebacks(&self) -> Result<()> {
+        self.shared.refusals.check_writebacks(self.caller.uid)
     }
 
     /// Accepts changes again: those of every uid if the [caller](Self::caller) is root, as it is by default, and otherwise its own.

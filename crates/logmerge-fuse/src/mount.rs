@@ -113,6 +113,7 @@ pub async fn mount(file_system: FileSystem, mount_point: &Path, options: &MountO
     watchdog_command.args(&options.watchdog_arguments);
     port.set_notifier(session.notifier());
     file_system.set_kernel(Arc::<MountState>::downgrade(&state));
+    file_system.set_page_cache(Arc::<MountState>::downgrade(&state));
 
     let attachment = get_mount_id(&root_path).zip(Some(session.as_fd().try_clone_to_owned()?));
     let (sender, session_result) = oneshot::channel();

@@ -16,6 +16,7 @@ from fixture.processes import require, run_in_child, run_shell, switch_user, wai
 
 IDLE_SOURCE = """
 import fcntl, mmap, os
+os.setuid(1001)
 descriptor = os.open("file", os.O_RDWR)
 fcntl.lockf(descriptor, fcntl.LOCK_EX)
 mapping = mmap.mmap(descriptor, 0)

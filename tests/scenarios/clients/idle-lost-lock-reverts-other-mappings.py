@@ -17,7 +17,7 @@ from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import require, run_in_child, run_shell, switch_user, wait_until
 
-REVERTED_STATUS, OTHER_UID = 10, 1000
+REVERTED_STATUS, OTHER_UID, HOLDER_UID = 10, 1000, 1001
 
 
 def store_and_load(path: Path) -> int:
@@ -39,7 +39,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     os.umask(0)
     write_synced_file(local / "file", b"old".ljust(4096))
     command = ["sh", "-c", "exec 9<> file; flock 9; echo; read line"]
-    idle_process = subprocess.Popen(command, cwd=local, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    idle_process = subprocess.Popen(
+        command, cwd=local, user=HOLDER_UID, stdin=subprocess.PIPE, stdout=subprocess.PIPE
+    )
     require(idle_process.stdout is not None and idle_process.stdout.readline() == b"\n", "flock failed")
     cluster.block_traffic(cluster.servers, ["mount-0"])
     require(run_shell(f"flock {remote}/file true")[0] == 0, "the lock did not end")

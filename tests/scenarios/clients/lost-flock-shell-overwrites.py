@@ -17,13 +17,14 @@ from fixture.processes import require, run_shell, wait_until
 def run_test(binary, directory, is_control):
     cluster = NetworkCluster(binary, directory, mount_count=2, store_capacity="256MiB", settings=["lease=3s"])
     local, remote = cluster.mount_points
+    os.umask(0)
     write_synced_file(local / "lock", b"")
     write_synced_file(local / "data", b"000")
     script = "echo locked; read line; printf OLD > data"
     command = ["sh", "-c", f"exec 9>lock; flock 9; {script}"]
     if is_control:
         command = ["flock", "--no-fork", "lock", "sh", "-c", script]
-    process = subprocess.Popen(command, cwd=local, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    process = subprocess.Popen(command, cwd=local, user=1001, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
     process.stdout.readline()
     local.chmod(0o777)
     run_shell(f"sync {local}")

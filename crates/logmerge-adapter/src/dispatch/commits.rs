@@ -29,7 +29,7 @@ pub async fn run_and_commit<T>(
     request: impl Future<Output = logmerge_fs::Result<T>>,
 ) -> logmerge_fs::Result<T> {
     let output = request.await?;
-    delay_abort(abort_token.run_until_cancelled(caller.sync())).await.transpose()?;
+    delay_abort(abort_token.run_until_cancelled(caller.sync_without_report())).await.transpose()?;
     Ok(output)
 }
 
@@ -51,7 +51,8 @@ impl MountCommits {
         directory: InodeNumber,
     ) -> logmerge_fs::Result<()> {
         self.files.writebacks.wait_for_all_deferred_writes().await;
-        caller.sync_inode(directory).await.map(drop)
+        caller.sync_inode(directory).await?;
+        caller.check_writebacks()
     }
 
     /// The value of [`LOSSES_XATTR_NAME`].

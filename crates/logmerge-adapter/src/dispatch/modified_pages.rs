@@ -7,10 +7,12 @@ use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
+use async_trait::async_trait;
 use futures::StreamExt;
-use logmerge_fs::{FileSystem, FileType, InodeNumber};
+use logmerge_fs::{FileSystem, FileType, InodeNumber, PageCache, PageState};
 
 use super::state::MountState;
+use crate::pages::cache::may_be_split_write;
 
 /// Each occupies a thread.
 const MAX_CONCURRENT_FILES: usize = 8;
@@ -18,9 +20,12 @@ const MAX_CONCURRENT_FILES: usize = 8;
 impl MountState {
     /// Returns when the client has the earlier stores to `inodes`, and whether there can have been any.
     pub async fn write_back_files(&self, inodes: impl IntoIterator<Item = InodeNumber>) -> bool {
-        let files = Vec::from_iter(
-            inodes.into_iter().filter_map(|inode| self.files.caches.find_modifiable_file(inode)),
-        );
+        let mut files = Vec::new();
+        for inode in inodes {
+            files.extend(self.files.caches.find_modifiable_file(inode));
+            // The pages that a fence has dropped are not modifiable.
+            self.files.writebacks.wait_for_deferred_writes(inode).await;
+        }
         let write_back = async {
             futures::stream::iter(&files)
                 .for_each_concurrent(MAX_CONCURRENT_FILES, |file| file.write_back_pages())
@@ -75,5 +80,26 @@ impl MountState {
             };
             self.file_system.run_writeback_round(write_back).await;
         }
+    }
+}
+
+#[async_trait]
+impl PageCache for MountState {
+    async fn write_back_pages(self: Arc<Self>) {
+        self.write_back_all_files().await;
+    }
+
+    fn get_page_state(&self, inode: InodeNumber) -> PageState {
+        // A writeback arrives before its page is dropped.
+        let is_modifiable = self.files.caches.find_modifiable_file(inode).is_some();
+        match self.files.writebacks.has_waiting_write(inode) {
+            true => PageState::Modified,
+            false if is_modifiable => PageState::Modifiable,
+            false => PageState::Clean,
+        }
+    }
+
+    fn may_continue_write(&self, length: u64) -> bool {
+        may_be_split_write(length)
     }
 }

@@ -116,6 +116,13 @@ impl Writebacks {
         self.wait_for_deferred_writes(inode).await;
     }
 
+    /// Whether a writeback of `inode` has arrived, and has neither been applied nor failed.
+    pub fn has_waiting_write(&self, inode: InodeNumber) -> bool {
+        // A deferred write enters its queue before it stops running.
+        let is_running = self.running_writes.borrow().range((inode, 0)..=(inode, u64::MAX)).next().is_some();
+        is_running || self.queues.lock().contains_key(&inode)
+    }
+
     pub fn list_deferred_inodes(&self) -> Vec<InodeNumber> {
         self.queues.lock().keys().copied().collect()
     }

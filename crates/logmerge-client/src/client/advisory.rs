@@ -1,5 +1,6 @@
 //! The calls for `flock` and `fcntl` locks.
 
+use logmerge_format::ClientId;
 use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, RequestId};
 use tokio::sync::oneshot;
 
@@ -13,6 +14,8 @@ use crate::state::State;
 struct AttemptGuard<'a> {
     shared: &'a Shared,
     request_id: RequestId,
+    /// Of the sender. `None` during a registration or a replay.
+    client_id: Option<ClientId>,
     reply: oneshot::Receiver<Option<AdvisoryLock>>,
     /// A grant turns a write lock of the owner into a read lock.
     is_downgrade: bool,
@@ -42,6 +45,7 @@ impl Drop for AttemptGuard<'_> {
 impl Client {
     /// Returns a lock that conflicts with `lock`.
     pub async fn test_advisory_lock(&self, lock: AdvisoryLock) -> Result<Option<AdvisoryLock>, ClientError> {
+        self.sync_before_signal().await;
         self.apply_advisory_action(AdvisoryAction::Test, lock).await
     }
 
@@ -63,7 +67,15 @@ impl Client {
         self.prepare_conversion(lock).await?;
         loop {
             let attempt = self.start_lock_attempt(lock, true).await?;
-            if let Some(conflict) = self.finish_lock_attempt(attempt, lock).await? {
+            let client_id = attempt.client_id;
+            let Some(conflict) = self.finish_lock_attempt(attempt, lock).await? else { continue };
+            if conflict.is_none() {
+                return Ok(None);
+            }
+            // A conflict is an answer. It follows the earlier changes only if no replay has repeated them since.
+            self.sync_before_signal().await;
+            self.wait_for_replay().await?;
+            if client_id.is_some() && self.get_client_id() == client_id {
                 return Ok(conflict);
             }
         }
@@ -118,10 +130,18 @@ impl Client {
             state.advisory.add_attempt(request_id, lock);
             let is_downgrade = !lock.is_exclusive
                 && state.advisory.held().iter_owner_locks(lock).any(|held| held.is_exclusive);
-            Some((request_id, reply, is_downgrade))
+            let client_id = state.session.client_id().filter(|_| !state.process.replay_gate.is_closed());
+            Some((request_id, client_id, reply, is_downgrade))
         };
-        let (request_id, reply, is_downgrade) = self.shared.wait_until(try_send).await?;
-        Ok(AttemptGuard { shared: &self.shared, request_id, reply, is_downgrade, is_answered: false })
+        let (request_id, client_id, reply, is_downgrade) = self.shared.wait_until(try_send).await?;
+        Ok(AttemptGuard {
+            shared: &self.shared,
+            request_id,
+            client_id,
+            reply,
+            is_downgrade,
+            is_answered: false,
+        })
     }
 
     /// Returns the conflicting lock, if any, or `None` if the answer was lost and the request had no effect.
@@ -149,15 +169,19 @@ impl Client {
         let is_conversion =
             self.shared.state.lock().advisory.held().iter_owner_locks(lock).any(has_other_type);
         if is_conversion && !lock.is_exclusive {
-            self.commit_before_release().await;
+            self.sync_before_signal().await;
         } else if is_conversion && lock.is_flock {
             self.release_advisory_lock(lock).await?;
         }
         Ok(())
     }
 
-    /// A replay could otherwise repeat a change that was made under the lock while the next holder relies on it.
-    async fn commit_before_release(&self) {
+    /// Programs signal through file locks, and the log has neither their releases nor their tests. So every earlier change and store
+    /// becomes durable first. A replay could otherwise repeat one while another client relies on its lock.
+    async fn sync_before_signal(&self) {
+        if let Some(cache) = self.shared.get_page_cache() {
+            cache.write_back_pages().await;
+        }
         // `fsync` and the refusal of the uid report a loss.
         self.sync().await.ok();
     }
@@ -167,7 +191,7 @@ impl Client {
         let is_held = self.shared.state.lock().advisory.held().iter_owner_locks(lock).next().is_some();
         if is_held {
             self.shared.state.lock().advisory.check_lock_limit(AdvisoryAction::Unlock, lock)?;
-            self.commit_before_release().await;
+            self.sync_before_signal().await;
             self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
         }
         Ok(())
@@ -178,12 +202,21 @@ impl Client {
         action: AdvisoryAction,
         lock: AdvisoryLock,
     ) -> Result<Option<AdvisoryLock>, ClientError> {
-        let create_message = |request_id| ClientAdvisoryMessage::Advisory {
-            request_id,
-            action,
-            lock,
-            confirms_conflict: true,
+        let try_send = |state: &mut State| {
+            let (sender, reply) = oneshot::channel();
+            state.send_request(PendingRequest::Advisory(action, lock, sender), |request_id| {
+                ClientAdvisoryMessage::Advisory { request_id, action, lock, confirms_conflict: true }
+            })?;
+            // The leader may apply an unlock without an answer. A later report of that lock would make it count as lost.
+            if action == AdvisoryAction::Unlock {
+                state.advisory.record_sent_unlock(lock);
+            }
+            Some(reply)
         };
-        self.shared.call_leader(|reply| PendingRequest::Advisory(action, lock, reply), create_message).await
+        loop {
+            if let Ok(conflict) = self.shared.wait_until(try_send).await?.await {
+                return Ok(conflict);
+            }
+        }
     }
 }

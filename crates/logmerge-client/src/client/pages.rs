@@ -3,7 +3,7 @@
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::LockMode;
 
-use crate::operation_log::{Fingerprint, Step};
+use crate::operation_log::{Fingerprint, Role, Step};
 use crate::{Blocked, Client, Operation};
 
 impl Operation<'_> {
@@ -28,6 +28,7 @@ impl Operation<'_> {
 
     /// Declares that this operation writes modified pages of `inode` back, for which an invalidation may be waiting.
     pub fn declare_writeback(&mut self, inode: InodeNumber) {
+        self.trace.role = Role::Writeback;
         if self.state.process.invalidations.contains(inode)
             && let Ok(state) = self.get_exclusive_state()
         {
@@ -60,6 +61,10 @@ impl Client {
         let mut state = self.shared.state.lock();
         state.retire_idle_log();
         state.process.earlier_answers.finish_round();
+    }
+
+    pub fn set_page_cache(&self, cache: std::sync::Weak<dyn crate::PageCache>) {
+        *self.shared.page_cache.write() = Some(cache);
     }
 
     pub fn set_external_cache(&self, cache: std::sync::Arc<dyn crate::ExternalCache>) {

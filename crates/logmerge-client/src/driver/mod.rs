@@ -62,6 +62,7 @@ impl Client {
                 data,
                 state: StateLock::new(State::new(environment, metrics.clone(), signals.clone())),
                 listener: RwLock::default(),
+                page_cache: RwLock::default(),
                 transport,
                 server_client,
                 options,

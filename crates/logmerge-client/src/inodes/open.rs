@@ -160,6 +160,13 @@ impl OpenInodes {
             .collect()
     }
 
+    /// Reverses `take_copies` for a file whose modified pages have outlasted a replay, until its running invalidation ends.
+    pub fn restore_copy(&self, inode: InodeNumber, fingerprint: Fingerprint) {
+        self.access_inode(inode, |open| {
+            open.copy = Some(ListenerCopy { mode: LockMode::Exclusive, fingerprint })
+        });
+    }
+
     /// Returns the inodes of the lock range `range` that are cached under more than `retained`, and lowers their marks.
     pub fn take_cached_inodes(&mut self, range: &KeyRange, retained: Option<LockMode>) -> Vec<InodeNumber> {
         range

@@ -57,14 +57,14 @@ pub(crate) struct LockView<'a> {
     pub operations: &'a BlockedOperations,
     pub open_inodes: &'a OpenInodes,
     pub free_inodes: &'a FreeInodes,
-    /// `None` while revocations do not wait for them.
-    pub invalidations: Option<&'a RunningInvalidations>,
+    /// Those that revocations wait for.
+    pub invalidations: &'a RunningInvalidations,
 }
 
 impl<'a> LockView<'a> {
     /// Every revocation of an inode waits for its invalidation, whichever of them started it.
     pub fn is_invalidating(&self, range: &KeyRange) -> bool {
-        self.invalidations.is_some_and(|invalidations| invalidations.overlaps(range))
+        self.invalidations.overlaps(range)
     }
 
     /// The pending revocations that forbid new use of `range` in `mode` once their time slice has ended, oldest first.

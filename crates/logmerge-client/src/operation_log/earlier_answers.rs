@@ -10,6 +10,7 @@ use std::collections::btree_map::Entry;
 use bytes::Bytes;
 use logmerge_format::{FixedValue, InodeNumber, Key};
 use logmerge_rpc::messages::LockMode;
+use rangemap::RangeSet;
 
 use super::log::Record;
 use super::steps::{Fingerprint, Scan, Step};
@@ -24,13 +25,14 @@ enum Scope {
     Permissions,
 }
 
+#[derive(Clone)]
 struct Answer<T> {
     value: T,
     /// Of the last round that had started when the answer was added.
     round_number: u64,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(crate) struct EarlierAnswers {
     round_number: u64,
     /// Each with the last round in which it was mapped.
@@ -49,8 +51,8 @@ impl EarlierAnswers {
         !self.mapped_inodes.is_empty()
     }
 
-    pub fn iter_mapped_inodes(&self) -> impl Iterator<Item = InodeNumber> {
-        self.mapped_inodes.keys().copied()
+    pub fn is_mapped(&self, inode: InodeNumber) -> bool {
+        self.mapped_inodes.contains_key(&inode)
     }
 
     pub fn add_mapped_inode(&mut self, inode: InodeNumber) {
@@ -75,23 +77,43 @@ impl EarlierAnswers {
         self.changed_round_number.take_if(|number| *number < first_kept);
     }
 
-    /// Returns the reads that a replay must repeat, or `None` if an answer has changed. The replay's own changes are not followed,
-    /// so the answers count as changed in a further one.
-    pub fn take_steps(&mut self) -> Option<Vec<Step>> {
-        let items = std::mem::take(&mut self.items).into_iter().map(|((key, scope), answer)| match scope {
-            Scope::Item => Step::Read { key, mode: LockMode::Shared, fingerprint: answer.value },
-            Scope::Permissions => {
-                Step::ReadPermissions { inode: parse_item_key(&key).inode, fingerprint: answer.value }
-            }
-        });
-        let scans = std::mem::take(&mut self.scans).into_values().flatten();
-        let steps = Vec::from_iter(items.chain(scans.map(|answer| Step::Scan(Box::new(answer.value)))));
-        let is_unchanged = self.changed_round_number.is_none();
-        self.scan_count = 0;
-        if !steps.is_empty() {
+    /// Moves the answers to a replay. The rounds continue.
+    pub fn take_answers(&mut self) -> Self {
+        let (round_number, mapped_inodes) = (self.round_number, self.mapped_inodes.clone());
+        std::mem::replace(self, Self { round_number, mapped_inodes, ..Self::default() })
+    }
+
+    /// Adds the `answers` of a finished replay to the current round. `convert` returns the current fingerprint of an item.
+    pub fn restore_answers(&mut self, answers: Self, convert: impl Fn(&Key, Fingerprint) -> Fingerprint) {
+        if answers.has_changed_answer() {
             self.mark_changed(self.round_number);
         }
-        is_unchanged.then_some(steps)
+        for (key, answer) in answers.items {
+            let fingerprint = convert(&key.0, answer.value);
+            self.add_item(key, fingerprint);
+        }
+        answers.scans.into_values().flatten().for_each(|answer| self.add_scan(answer.value));
+    }
+
+    /// Whether an answer is known to have changed, or cannot be compared.
+    pub fn has_changed_answer(&self) -> bool {
+        self.changed_round_number.is_some()
+    }
+
+    /// Returns the reads that compare the answers about `keys`.
+    pub fn list_steps(&self, keys: &RangeSet<Key>) -> Vec<Step> {
+        let items = keys.iter().flat_map(|keys| {
+            self.items.range((keys.start.clone(), Scope::Item)..(keys.end.clone(), Scope::Item))
+        });
+        let items = items.map(|((key, scope), answer)| match scope {
+            Scope::Item => Step::Read { key: key.clone(), mode: LockMode::Shared, fingerprint: answer.value },
+            Scope::Permissions => {
+                Step::ReadPermissions { inode: parse_item_key(key).inode, fingerprint: answer.value }
+            }
+        });
+        let scans =
+            self.scans.values().flatten().filter(|answer| keys.overlaps(&answer.value.range.to_std_range()));
+        items.chain(scans.map(|answer| Step::Scan(Box::new(answer.value.clone())))).collect()
     }
 
     fn mark_changed(&mut self, round_number: u64) {
@@ -104,19 +126,25 @@ impl EarlierAnswers {
             return;
         }
         for record in records {
-            if record.has_writes() {
-                self.follow_change(&record.steps);
+            if !record.has_writes() && self.items.len() + self.scan_count >= MAX_ANSWER_COUNT {
+                self.mark_changed(self.round_number);
             } else {
-                record.steps.into_iter().for_each(|step| self.add_answer(step));
+                self.add_record(&record);
             }
+        }
+    }
+
+    /// Like `add_records`, without a limit.
+    pub fn add_record(&mut self, record: &Record) {
+        if record.has_writes() {
+            self.follow_change(&record.steps);
+        } else {
+            record.steps.iter().for_each(|step| self.add_answer(step.clone()));
         }
     }
 
     fn add_answer(&mut self, step: Step) {
         match step {
-            _ if self.items.len() + self.scan_count >= MAX_ANSWER_COUNT => {
-                self.mark_changed(self.round_number)
-            }
             Step::Read { key, fingerprint, .. } | Step::EndCaching { key, fingerprint, .. } => {
                 self.add_item((key, Scope::Item), fingerprint)
             }
@@ -124,7 +152,6 @@ impl EarlierAnswers {
                 self.add_item((Key::for_inode(inode), Scope::Permissions), fingerprint)
             }
             Step::Scan(scan) => self.add_scan(*scan),
-            Step::UnknownAnswer | Step::UnknownCachedAnswer => self.mark_changed(self.round_number),
             _ => {}
         }
     }

@@ -15,7 +15,7 @@ use super::tentative_answers::{TentativeAnswer, TentativeAnswers};
 
 /// A thread adds the size of its answers to the total in amounts of this size, so that readers share no cache line.
 const ANSWER_BATCH_BYTES: u64 = 16 << 10;
-/// Answers are logged up to twice `dirty_limit`, and at least up to this size (I12).
+/// Operations wait while the log exceeds both twice `dirty_limit` and this size (I12).
 const MIN_ANSWER_LIMIT_BYTES: u64 = 16 << 20;
 /// The slots of the table that finds a repeated answer.
 const RECENT_ANSWER_COUNT: usize = 256;
@@ -133,6 +133,11 @@ impl OperationLog {
         self.get_position() > settings.dirty_limit.as_u64()
     }
 
+    /// Whether operations that only read must wait too. A replay needs every answer, so none is omitted.
+    pub fn is_at_answer_limit(&self, settings: &Settings) -> bool {
+        self.get_position() > (2 * settings.dirty_limit.as_u64()).max(MIN_ANSWER_LIMIT_BYTES)
+    }
+
     pub(crate) fn get_position(&self) -> u64 {
         self.size_bytes.load(Relaxed)
     }
@@ -164,7 +169,7 @@ impl OperationLog {
     /// Logs reads that were answered at `position` and at the monotonic `time`.
     pub(crate) fn add_answers(
         &self,
-        mut steps: impl Iterator<Item = Step>,
+        steps: impl Iterator<Item = Step>,
         position: u64,
         time: Duration,
         settings: &Settings,
@@ -174,13 +179,7 @@ impl OperationLog {
         if thread.segment.headers.last().is_none_or(|header| header.position != position) {
             thread.position_start_index = start_index;
         }
-        if position > (2 * settings.dirty_limit.as_u64()).max(MIN_ANSWER_LIMIT_BYTES) {
-            // The kernel's cached pages can have given an answer at any earlier position.
-            let is_cached = steps.any(|step| matches!(step, Step::EndCaching { .. }));
-            thread.add_answer(if is_cached { Step::UnknownCachedAnswer } else { Step::UnknownAnswer });
-        } else {
-            steps.for_each(|step| thread.add_answer(step));
-        }
+        steps.for_each(|step| thread.add_answer(step));
         let step_count = (thread.segment.steps.len() - start_index) as u32;
         if step_count == 0 {
             return LogGrowth::Ordinary;

@@ -34,6 +34,8 @@ pub struct ReplayReport {
     /// The files whose modified pages from before the fence may be written back. No other client has changed them, and this
     /// one keeps their exclusive locks until the listener has invalidated them.
     pub unchanged_inodes: BTreeSet<InodeNumber>,
+    /// The files that are known to have modified pages from before the fence.
+    pub modified_inodes: BTreeSet<InodeNumber>,
     /// Those of the file locks that the client could not reclaim.
     pub lost_lock_uids: BTreeSet<u32>,
 }

@@ -17,7 +17,7 @@ pub(crate) fn decode_inode(key: &Key, value: &Bytes) -> Option<InodeValue> {
 }
 
 /// A 63-bit hash of what a read returned, without an inode's [`ProjectState`]. The remaining bit marks an inode without links.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Fingerprint(u64);
 
 impl Fingerprint {
@@ -65,10 +65,12 @@ pub(crate) enum Role {
     Internal,
     /// It writes the data at the new end of the file.
     Append,
+    /// Like `Call`, for stores through a mapping, which are older than the operation.
+    Writeback,
 }
 
 /// All items of `range`, which are fewer than `limit`.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(crate) struct Scan {
     pub(crate) range: KeyRange,
     pub(crate) mode: LockMode,
@@ -88,7 +90,7 @@ impl Scan {
 /// Reads of chunks are no steps: a file's inode item changes with its contents, and every access reads that item.
 ///
 /// A chunk's writes are logged as their arguments, since the resulting chunk can refer to blocks that a later commit frees.
-#[derive(PartialEq)]
+#[derive(Clone, PartialEq)]
 pub(crate) enum Step {
     Read {
         key: Key,
@@ -114,10 +116,6 @@ pub(crate) enum Step {
         has_start_step: bool,
         fingerprint: Fingerprint,
     },
-    /// Stands for answers that the log had no space for.
-    UnknownAnswer,
-    /// Like `UnknownAnswer`, for an `EndCaching`.
-    UnknownCachedAnswer,
     /// A further uid whose change the operation may contain.
     AddUid(u32),
     UseDeleteCredit,

@@ -36,6 +36,14 @@ impl Operation<'_> {
         if time >= self.state.process.lease.expiry() {
             return Err(Blocker::Lease);
         }
+        if self.state.is_log_at_limit() {
+            let StateAccess::Exclusive(state) = &mut self.state else { return Err(Blocker::SharedState) };
+            state.retire_idle_log();
+            if state.is_log_at_limit() {
+                state.request_commit();
+                return Err(Blocker::FullTransaction);
+            }
+        }
         let is_successful = body(self);
         if self.misses.is_blocked {
             return Err(Blocker::Misses(std::mem::take(&mut self.misses)));

@@ -20,11 +20,11 @@ impl Operation<'_> {
         let charge = QuotaCharge {
             cost: limited_deltas.map(|(id, delta)| (id, QuotaAmount::from(delta))).collect(),
             transaction_number: state.get_open_transaction_number(),
-            // The credit of the fenced client id covers a replay.
-            is_exempt: self.is_exempt_from_quota || state.process.replay_gate.is_closed(),
         };
+        let is_exempt = |id| self.is_exempt_from_quota || state.process.replay_gate.has_fenced_credit(id);
         let send_message = |message| state.session.queue_message(&message, Delivery::Immediate);
-        let result = state.quotas.try_spend_credit(&charge, || self.reserve_cost(cost), send_message);
+        let result =
+            state.quotas.try_spend_credit(&charge, is_exempt, || self.reserve_cost(cost), send_message);
         result.map_err(|id| Blocker::Quota(id, charge.cost))
     }
 }

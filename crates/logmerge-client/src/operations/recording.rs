@@ -9,7 +9,7 @@ use crate::operation_log::{ReadScope, Role, Step, TentativeAnswer, Trace};
 use crate::{Blocked, CachedAnswer, Operation};
 
 impl Operation<'_> {
-    /// Names the user on whose behalf the operation runs. A replay stops at an operation whose user has lost a file lock.
+    /// Names the user on whose behalf the operation runs. After a lost file lock, a replay stops at the first such operation.
     pub fn set_uid(&mut self, uid: u32) {
         self.trace.uid = Some(uid);
     }

@@ -16,7 +16,10 @@ impl Operation<'_> {
 
     /// Locks `key` exclusively. Call it before `value` is buffered.
     pub(super) fn lock_and_charge(&mut self, key: &Key, value: Option<&Bytes>) -> Result<(), Blocked> {
-        if key.kind() != Some(KeyKind::Inode) {
+        // A replay follows the effect of a write on a listing by the item's previous value.
+        if key.kind() == Some(KeyKind::Xattr) {
+            return self.get(key, LockMode::Exclusive).map(drop);
+        } else if key.kind() != Some(KeyKind::Inode) {
             return self.lock_key(key, LockMode::Exclusive);
         }
         let old_value = self.get_value(key, LockMode::Exclusive)?.map(|value| value.bytes);

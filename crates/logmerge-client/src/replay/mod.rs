@@ -5,20 +5,25 @@
 //! **clean**: a client that had been slow instead of fenced would have given the same answers, so programs notice nothing.
 //!
 //! 1. Only a prefix of the changes is repeated, since any other subset can publish a marker without its data. It ends at the
-//!    first change whose reads differ, or whose uid has lost a file lock.
+//!    first change whose reads differ. After a lost file lock it has no change by a user, since any uid may act for the holder.
 //! 2. After an answer that differs, every later change may rest on it. The prefix then ends at the first that removes or
 //!    overwrites committed data.
 //! 3. An answer is compared after the changes that preceded it have been repeated. Comparing it earlier would let another client
 //!    change it and miss those changes.
 //! 4. A record is repeated only if its transaction is known not to have committed. A fence during the replay resumes it after
 //!    its last committed record.
-//! 5. A store through a mapping may precede any of the [earlier answers](crate::operation_log::EarlierAnswers). So the replay first
-//!    locks the mapped files and compares those answers.
+//! 5. A [store through a mapping](mapped_stores) may precede any record before its writeback. So a conflict up to there counts from
+//!    the first record on.
 //! 6. While the changes are [unseen](unseen_changes), a changed answer has no effect.
+//! 7. A change that another client has missed gets [the current time](advanced_times).
 
+mod advanced_times;
 mod cached_files;
+mod mapped_stores;
+mod prediction;
 mod repeated_changes;
 mod repetition;
+mod split_writes;
 mod unseen_changes;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -28,18 +33,21 @@ use logmerge_format::{ClientId, InodeNumber, Key, KeyKind};
 use logmerge_rpc::messages::LockMode;
 
 use self::cached_files::CachedFiles;
+use self::mapped_stores::MappedStores;
 use self::repeated_changes::RepeatedChanges;
 use self::repetition::{Conflict, Effects, Repetition, ReplayContext, declare_step};
-use self::unseen_changes::{are_changes_unseen, list_written_locks};
+use self::split_writes::{expire_pins, find_file_write, list_continued_writes};
+use self::unseen_changes::{list_written_locks, watch_written_locks};
 use crate::items::Items;
 use crate::keys::parse_item_key;
 use crate::operation_log::{
-    DroppedOperation, Fingerprint, Record, RefusalReason, ReplayGate, ReplayReport, Role, Step,
+    DroppedOperation, EarlierAnswers, Fingerprint, Record, RefusalReason, ReplayGate, ReplayReport, Role,
+    Step, decode_inode,
 };
 use crate::operations::runner::Runner;
 use crate::shared::Shared;
 use crate::state::State;
-use crate::{ClientError, Operation, TransactionHandle, TransactionStatus};
+use crate::{ClientError, Operation, PageState, TransactionHandle, TransactionStatus};
 
 /// A blocked repetition also obtains the locks and items of this many later steps, which saves their round trips.
 const PREFETCH_STEP_COUNT: usize = 1024;
@@ -47,9 +55,6 @@ const PREFETCH_STEP_COUNT: usize = 1024;
 const YIELD_RECORD_COUNT: usize = 64;
 /// The cached files that one operation compares.
 const CHECK_BATCH_COUNT: usize = 256;
-
-/// A replay can itself cause a fence, as with a commit that misses its deadline. After this many it drops its operations.
-const MAX_ATTEMPT_COUNT: u32 = 8;
 
 /// What a record may do.
 #[derive(Clone, Copy, PartialEq)]
@@ -79,12 +84,20 @@ pub(crate) struct Replay {
     is_forbidden: bool,
     /// The fences during the replay.
     attempt_count: u32,
+    /// The changes of the next commit, if the last attempt has committed none. A replay can itself cause a fence, as with a commit
+    /// that misses its deadline, so it then starts with one change and doubles that.
+    commit_batch_count: Option<usize>,
+    /// Of the first record of the current attempt.
+    start_index: usize,
     context: ReplayContext,
     /// The files that may have modified pages, with their inode items at the fence.
     writable_files: Vec<(InodeNumber, Fingerprint)>,
-    /// The files whose stores may be uncommitted, and the answers that may follow those stores but precede `records`.
-    mapped_inodes: BTreeSet<InodeNumber>,
-    earlier_steps: Vec<Step>,
+    /// The answers that may follow an uncommitted store but precede `records`.
+    earlier_answers: EarlierAnswers,
+    stores: MappedStores,
+    cached_files: CachedFiles,
+    /// See [`list_continued_writes`].
+    continued_writes: BTreeSet<usize>,
     changes: RepeatedChanges,
 }
 
@@ -124,10 +137,7 @@ impl Replay {
                 .filter(|(_, copy)| copy.mode == LockMode::Exclusive)
                 .map(|(inode, copy)| (*inode, copy.fingerprint)),
         );
-        let (mut mapped_inodes, mut earlier_steps) = (BTreeSet::new(), Some(Vec::new()));
         if !records.is_empty() || !writable_files.is_empty() {
-            mapped_inodes.extend(state.process.earlier_answers.iter_mapped_inodes());
-            earlier_steps = state.process.earlier_answers.take_steps();
             let file_steps = cached_files.iter().map(|&(inode, copy)| Step::EndCaching {
                 has_start_step: true,
                 key: Key::for_inode(inode),
@@ -137,13 +147,13 @@ impl Replay {
             records.extend(steps.map(|step| Record { uid: None, role: Role::Call, steps: vec![step] }));
         }
         let last_transaction = transactions.last().map(|last| last.0.clone());
-        state.process.replay_gate =
-            ReplayGate::for_replay(fenced_client_id, last_transaction, mapped_inodes.clone());
+        state.process.replay_gate = ReplayGate::for_replay(fenced_client_id, last_transaction);
         Self {
-            has_changed_answer: earlier_steps.is_none()
-                || records.iter().any(|record| record.steps.contains(&Step::UnknownCachedAnswer)),
-            mapped_inodes,
-            earlier_steps: earlier_steps.unwrap_or_default(),
+            has_changed_answer: false,
+            earlier_answers: state.process.earlier_answers.take_answers(),
+            stores: MappedStores::default(),
+            cached_files: CachedFiles::default(),
+            continued_writes: BTreeSet::new(),
             context: ReplayContext::default(),
             records,
             transactions,
@@ -152,6 +162,8 @@ impl Replay {
             is_unseen: false,
             is_forbidden: false,
             attempt_count: 0,
+            commit_batch_count: None,
+            start_index: 0,
             writable_files,
             changes: RepeatedChanges::default(),
         }
@@ -165,12 +177,11 @@ impl Replay {
         };
         let first_lost = self.new_transactions.drain(..).find(|(transaction, _)| !is_committed(transaction));
         self.next_index = first_lost.map_or(self.next_index, |(_, index)| index);
-        self.context.forget_directory_times();
-        // The fence has ended the locks of the mapped files.
-        self.has_changed_answer |= self.next_index > 0 && !self.mapped_inodes.is_empty();
+        self.context.record_fence();
+        let has_progress = self.records[self.start_index..self.next_index].iter().any(Record::has_writes);
+        (self.start_index, self.commit_batch_count) = (self.next_index, (!has_progress).then_some(1));
         self.is_unseen = false;
         self.attempt_count += 1;
-        self.is_forbidden |= self.attempt_count >= MAX_ATTEMPT_COUNT;
     }
 
     /// Makes the replay drop the remaining operations: an operator has evicted the client, or they may have committed.
@@ -189,24 +200,30 @@ impl Replay {
             .wait_until(|state| state.session.client_id().map(|_| state.process.lost_lock_uids.clone()))
             .await?;
         if !self.is_forbidden {
-            if let Err(error) = self.repeat_records(shared, &lost_lock_uids).await {
+            shared.state.lock().process.replay_gate.restart_replay();
+            let result = tokio::select! {
+                biased;
+                result = self.repeat_records(shared, !lost_lock_uids.is_empty()) => result,
+                never = expire_pins(shared) => match never {},
+            };
+            if let Err(error) = result {
                 tracing::warn!(%error, index = self.next_index, "replay failed");
             }
-            let transaction = shared.state.lock().start_own_commit();
-            transaction.wait_for_commit().await?;
+            unpin_files(shared, |_| true);
+            commit_repeated_changes(shared).await?;
         }
         let is_complete = self.next_index == self.records.len() && !self.is_forbidden;
         let mut unchanged_inodes = BTreeSet::new();
         if is_complete && (self.is_unseen || !self.has_changed_answer) {
             unchanged_inodes = self.lock_writable_files(shared).await.unwrap_or_default();
-            let gate = &shared.state.lock().process.replay_gate;
-            let are_stores_unseen = self.is_unseen && !gate.has_released_write(self.records.len());
-            if !are_stores_unseen && (self.has_changed_answer || gate.may_have_hidden_store()) {
-                unchanged_inodes.clear();
-            }
         }
+        self.retain_stores(shared, &unchanged_inodes);
+        let modified_files =
+            self.list_unwritten_files(shared).into_iter().filter(|file| file.1 == PageState::Modified);
+        let modified_inodes = modified_files.map(|file| file.0).collect();
 
-        let report = ReplayReport { unchanged_inodes, lost_lock_uids, ..self.build_report() };
+        let report =
+            ReplayReport { unchanged_inodes, modified_inodes, lost_lock_uids, ..self.build_report() };
         let sequence = shared.state.lock().process.last_commit_sequence();
         for (transaction, end_index) in self.transactions.drain(..) {
             transaction.set_outcome((end_index <= self.next_index).then_some(sequence));
@@ -229,47 +246,73 @@ impl Replay {
         Ok(std::mem::take(&mut self.changes))
     }
 
-    async fn repeat_records(
-        &mut self,
-        shared: &Shared,
-        lost_lock_uids: &BTreeSet<u32>,
-    ) -> Result<(), ClientError> {
-        if self.attempt_count == 0 {
-            let writable_inodes = self.writable_files.iter().map(|(inode, _)| *inode);
-            let locks = list_written_locks(&self.records, writable_inodes.chain(self.mapped_inodes.clone()));
-            self.is_unseen = are_changes_unseen(shared, locks).await?;
+    async fn repeat_records(&mut self, shared: &Shared, has_lost_lock: bool) -> Result<(), ClientError> {
+        self.cached_files = CachedFiles::new(&self.records, self.next_index);
+        self.continued_writes = list_continued_writes(shared, &self.records);
+        self.stores = self.find_mapped_stores(shared);
+        let writable_inodes = self.writable_files.iter().map(|(inode, _)| *inode);
+        let locks = list_written_locks(&self.records, writable_inodes.chain(self.stores.inodes().clone()));
+        self.is_unseen = watch_written_locks(shared, locks, self.attempt_count == 0).await?;
+        if self.stores.precedes(self.next_index) {
+            self.check_answers_after_stores(shared).await?;
+            self.predict_conflicts(shared).await?;
         }
-        if self.next_index == 0 && !self.mapped_inodes.is_empty() {
-            self.check_earlier_answers(shared).await?;
-        }
-        let mut cached_files = CachedFiles::new(&self.records, self.next_index);
+        let mut uncommitted_count = 0;
         while let Some(record) = self.records.get(self.next_index) {
             if !record.has_writes() {
                 self.check_answers(shared, None).await?;
-            } else if record.iter_uids().any(|uid| lost_lock_uids.contains(&uid))
-                || self.repeat_change(shared, &mut cached_files).await? == Progress::Stop
+            } else if has_lost_lock && record.iter_uids().next().is_some()
+                || self.repeat_change(shared).await? == Progress::Stop
             {
                 break;
             }
+            let record = &self.records[self.next_index];
+            let is_continued = self.continued_writes.contains(&self.next_index);
+            if let Some((inode, _)) = find_file_write(record).filter(|_| !is_continued) {
+                unpin_files(shared, |pinned| pinned == inode);
+            }
+            self.stores.apply_record(record);
+            uncommitted_count += usize::from(record.has_writes());
             self.next_index += 1;
-            if self.next_index.is_multiple_of(YIELD_RECORD_COUNT) {
+            if let Some(count) = self.commit_batch_count.as_mut().filter(|count| uncommitted_count >= **count)
+            {
+                (*count, uncommitted_count) = (2 * *count, 0);
+                commit_repeated_changes(shared).await?;
+            } else if self.next_index.is_multiple_of(YIELD_RECORD_COUNT) {
                 tokio::task::yield_now().await;
             }
         }
         Ok(())
     }
 
-    async fn check_earlier_answers(&mut self, shared: &Shared) -> Result<(), ClientError> {
-        let lock_files = |operation: &mut Operation<'_>| {
-            let keys = self.mapped_inodes.iter().map(|inode| Key::for_inode(*inode));
-            keys.map(|key| operation.lock_key(&key, LockMode::Exclusive)).fold(Ok(()), Result::and)
-        };
-        run_operation(shared, lock_files).await??;
-        for steps in self.earlier_steps.chunks(CHECK_BATCH_COUNT) {
-            self.has_changed_answer =
-                self.has_changed_answer || self.has_changed_read(shared, Some(steps)).await?;
+    /// Call it last in the operation that repeats the next record.
+    fn pin_continued_write(&self, operation: &mut Operation<'_>) -> Result<(), crate::Blocked> {
+        if self.continued_writes.contains(&self.next_index)
+            && let Some((inode, _)) = find_file_write(&self.records[self.next_index])
+        {
+            let state = operation.get_exclusive_state()?;
+            let now = state.get_monotonic_time();
+            state.process.replay_gate.pin_file(inode, now);
         }
         Ok(())
+    }
+
+    fn follow_releases(&mut self, shared: &Shared) {
+        let released_ranges = shared.state.lock().process.replay_gate.take_released_ranges();
+        for (range, is_readable) in released_ranges {
+            self.context.record_release(&range);
+            if !is_readable {
+                self.cached_files.record_release(&range);
+                self.stores.record_release(&range);
+            }
+        }
+    }
+
+    /// Whether another client can have changed an answer after its comparison, and then have missed an earlier store.
+    fn may_have_hidden_store(&self, gate: &ReplayGate) -> bool {
+        self.stores.precedes(self.next_index)
+            && gate.has_restricted_mapped_file()
+            && (self.stores.has_unverified_answers() || gate.has_lost_read_access())
     }
 
     /// Runs `steps`, which are those of the next record by default, as one operation.
@@ -284,13 +327,18 @@ impl Replay {
             let own_steps = steps.unwrap_or_else(|| &remaining_records[0].steps);
             let is_unseen =
                 self.is_unseen && !operation.state.process.replay_gate.has_released_write(self.next_index);
-            match Repetition::repeat_steps(operation, own_steps, &self.context) {
+            match Repetition::repeat_steps(operation, own_steps, &self.context, self.next_index) {
                 Ok(effects)
                     if effects.is_destructive && permission == Permission::NoDestruction && !is_unseen =>
                 {
                     Err(Conflict::Destructive)
                 }
-                Ok(effects) => Ok((Effects { is_unseen, ..effects }, operation.get_transaction())),
+                Ok(effects) => {
+                    if steps.is_none() {
+                        self.pin_continued_write(operation)?;
+                    }
+                    Ok((Effects { is_unseen, ..effects }, operation.get_transaction()))
+                }
                 Err(Conflict::Blocked) => {
                     let needed_records = remaining_records
                         .iter()
@@ -309,6 +357,13 @@ impl Replay {
 
     async fn check_answers(&mut self, shared: &Shared, steps: Option<&[Step]>) -> Result<(), ClientError> {
         self.has_changed_answer = self.has_changed_answer || self.has_changed_read(shared, steps).await?;
+        Ok(())
+    }
+
+    async fn check_all_answers(&mut self, shared: &Shared, steps: &[Step]) -> Result<(), ClientError> {
+        for steps in steps.chunks(CHECK_BATCH_COUNT) {
+            self.check_answers(shared, Some(steps)).await?;
+        }
         Ok(())
     }
 
@@ -334,26 +389,21 @@ impl Replay {
         }
     }
 
-    async fn repeat_change(
-        &mut self,
-        shared: &Shared,
-        cached_files: &mut CachedFiles,
-    ) -> Result<Progress, ClientError> {
+    async fn repeat_change(&mut self, shared: &Shared) -> Result<Progress, ClientError> {
         let index = self.next_index;
-        let released_ranges = {
-            let gate = &mut shared.state.lock().process.replay_gate;
-            self.has_changed_answer |= gate.may_have_hidden_store();
-            gate.take_released_ranges()
-        };
-        released_ranges.iter().for_each(|range| cached_files.record_release(range));
-        cached_files.advance_to(index);
-        let is_verified = !self.has_changed_answer && !cached_files.has_unverified_files();
+        self.follow_releases(shared);
+        self.cached_files.advance_to(index);
+        let may_have_hidden_store = self.may_have_hidden_store(&shared.state.read().process.replay_gate);
+        let is_verified =
+            !self.has_changed_answer && !self.cached_files.has_unverified_files() && !may_have_hidden_store;
         let permission = if is_verified { Permission::AnyChange } else { Permission::NoDestruction };
         let mut result = self.repeat_steps(shared, None, permission).await?;
         if matches!(result, Err(Conflict::Destructive)) {
-            for steps in cached_files.take_checks(index).chunks(CHECK_BATCH_COUNT) {
-                self.check_answers(shared, Some(steps)).await?;
+            if may_have_hidden_store && !self.has_changed_answer {
+                self.check_answers_after_stores(shared).await?;
             }
+            let steps = self.cached_files.take_checks(index);
+            self.check_all_answers(shared, &steps).await?;
             if !self.has_changed_answer {
                 result = self.repeat_steps(shared, None, Permission::AnyChange).await?;
             }
@@ -362,7 +412,7 @@ impl Replay {
         let transaction = match (result, record.role) {
             (Ok((mut effects, transaction)), _) => {
                 self.is_unseen = effects.is_unseen;
-                cached_files.apply_record(record);
+                self.cached_files.apply_record(record);
                 self.context.apply_effects(&mut effects);
                 self.changes.moved_directories.extend(effects.moved_directories);
                 self.changes.inodes_with_new_owner.extend(effects.inodes_with_new_owner);
@@ -372,11 +422,11 @@ impl Replay {
             (Err(Conflict::SweptFile(inode)), _) if writes_only_file(record, inode) => {
                 return Ok(Progress::Continue);
             }
-            (Err(Conflict::ChangedRead(Some(key))), Role::Append) => {
+            (Err(Conflict::ChangedRead(key)), Role::Append) => {
                 let inode = parse_item_key(&key).inode;
                 self.is_unseen = false;
-                self.has_changed_answer |= cached_files.is_cached(&Key::for_inode(inode), index);
-                repeat_append(shared, record, inode).await?
+                self.has_changed_answer |= self.cached_files.is_cached(&Key::for_inode(inode), index);
+                self.repeat_append(shared, inode).await?
             }
             (Err(conflict), _) => {
                 tracing::warn!(?conflict, "an operation from before the fence cannot be repeated");
@@ -390,28 +440,34 @@ impl Replay {
         Ok(Progress::Continue)
     }
 
-    /// Returns the files that may have modified pages and are unchanged. From then on their locks are kept until those pages
-    /// have been written back.
-    async fn lock_writable_files(&self, shared: &Shared) -> Result<BTreeSet<InodeNumber>, ClientError> {
-        let lock_files = |operation: &mut Operation<'_>| {
-            let (mut unchanged_inodes, mut result) = (BTreeSet::new(), Ok(()));
-            for &(inode, expected) in &self.writable_files {
-                let key = Key::for_inode(inode);
-                if !operation.state.process.invalidations.contains(inode) {
-                    continue;
-                }
-                match operation.get(&key, LockMode::Exclusive) {
-                    Ok(value) if Fingerprint::for_item(&key, value.as_ref()) == expected => {
-                        _ = unchanged_inodes.insert(inode)
-                    }
-                    other => result = result.and(other.map(drop)),
-                }
+    /// Writes the data of the next record at the end of `inode`. Returns the transaction that has the append, unless it has failed.
+    async fn repeat_append(
+        &self,
+        shared: &Shared,
+        inode: InodeNumber,
+    ) -> Result<Option<TransactionHandle>, ClientError> {
+        let Some(listener) = shared.get_listener() else { return Ok(None) };
+        let (mut data, mut charged_ids) = (Vec::new(), Vec::new());
+        for step in &self.records[self.next_index].steps {
+            match step {
+                Step::WriteChunk { contents, .. } => data.extend_from_slice(contents),
+                Step::Put(key, value) => charged_ids.extend(
+                    decode_inode(key, value).iter().flat_map(|inode| inode.iter_charges()).map(|(id, _)| id),
+                ),
+                _ => {}
             }
-            result?;
-            operation.get_exclusive_state()?.process.replay_gate.start_finishing();
-            Ok::<_, ClientError>(unchanged_inodes)
+        }
+        let data = bytes::Bytes::from(data);
+        let append = |operation: &mut Operation<'_>| {
+            listener.repeat_append(operation, inode, data.clone())?;
+            self.pin_continued_write(operation).ok()?;
+            Some(operation.get_transaction())
         };
-        run_operation(shared, lock_files).await?
+        // The file can have another owner or project by now.
+        shared.state.lock().process.replay_gate.set_charged_ids(Some(charged_ids));
+        let result = run_operation(shared, |operation| append(operation).ok_or(())).await;
+        shared.state.lock().process.replay_gate.set_charged_ids(None);
+        Ok(result?.ok())
     }
 
     fn build_report(&self) -> ReplayReport {
@@ -444,22 +500,15 @@ fn writes_only_file(record: &Record, inode: InodeNumber) -> bool {
     })
 }
 
-/// Returns the transaction that has the append, unless it has failed.
-async fn repeat_append(
-    shared: &Shared,
-    record: &Record,
-    inode: InodeNumber,
-) -> Result<Option<TransactionHandle>, ClientError> {
-    let Some(listener) = shared.get_listener() else { return Ok(None) };
-    let parts = record.steps.iter().filter_map(|step| match step {
-        Step::WriteChunk { contents, .. } => Some(&contents[..]),
-        _ => None,
-    });
-    let data = bytes::Bytes::from(Vec::from_iter(parts).concat());
-    let append = |operation: &mut Operation<'_>| {
-        listener.repeat_append(operation, inode, data.clone()).map(|()| operation.get_transaction()).ok_or(())
-    };
-    Ok(run_operation(shared, append).await?.ok())
+fn unpin_files(shared: &Shared, is_selected: impl Fn(InodeNumber) -> bool) {
+    let mut state = shared.state.lock();
+    state.process.replay_gate.unpin_files(|inode, _| is_selected(inode));
+    state.answer_revocations();
+}
+
+async fn commit_repeated_changes(shared: &Shared) -> Result<(), ClientError> {
+    let transaction = shared.state.lock().start_own_commit();
+    transaction.wait_for_commit().await.map(drop)
 }
 
 /// Like [`Client::run`](crate::Client::run), past the gate. It waits for admission.

@@ -3,14 +3,17 @@
 //! A project can have been created or removed since the fence. So unless the record has read project states, it writes no logged one:
 //! an existing inode keeps its own, a new one inherits its directory's, and the listener applies the rules for a new name.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use logmerge_format::{
     CHUNK_BYTES, DirectoryTimeValue, EntryValue, Extent, FixedValue, InodeNumber, InodeValue, Key, KeyKind,
-    ProjectId,
+    KeyRange, ProjectId, Timestamp,
 };
 use logmerge_rpc::messages::LockMode;
 use logmerge_runtime::{HashMap, HashSet};
 
+use super::advanced_times::AdvancedTimes;
 use crate::keys::parse_item_key;
 use crate::operation_log::{Fingerprint, Step, decode_inode};
 use crate::{Blocked, Operation};
@@ -19,8 +22,8 @@ use crate::{Blocked, Operation};
 #[derive(Debug, PartialEq)]
 pub(super) enum Conflict {
     Blocked,
-    /// A read returns something else. The key is absent if the log lacks the answer.
-    ChangedRead(Option<Key>),
+    /// A read returns something else.
+    ChangedRead(Key),
     /// This open file without a name has been deleted. That is no change by a program.
     SweptFile(InodeNumber),
     /// The record moves this directory across the boundary of a new project.
@@ -43,6 +46,7 @@ pub(super) struct Effects {
     pub is_unseen: bool,
     pub created_keys: Vec<Key>,
     pub keeps_logged_time: Vec<(InodeNumber, bool)>,
+    pub times: AdvancedTimes,
     pub orphaned_inode: Option<InodeNumber>,
     /// Each with its new entry.
     pub moved_directories: Vec<(InodeNumber, Key)>,
@@ -52,8 +56,10 @@ pub(super) struct Effects {
 /// What the repetition of a record depends on, apart from the items.
 #[derive(Default)]
 pub(super) struct ReplayContext {
-    /// The items that did not exist before the replay.
-    created_keys: HashSet<Key>,
+    /// The items that the replay has created, and that cannot be the only copy of committed data. An item can be that once the replay
+    /// has made a destructive change, or another client has seen it.
+    created_keys: BTreeSet<Key>,
+    pub times: AdvancedTimes,
     /// Whether the logged times of a directory are later than the one that the replay has found.
     keeps_logged_time: HashMap<InodeNumber, bool>,
     /// The inodes that a record has deleted, and that another client has opened since.
@@ -63,19 +69,43 @@ pub(super) struct ReplayContext {
 impl ReplayContext {
     pub fn apply_effects(&mut self, effects: &mut Effects) {
         self.created_keys.extend(effects.created_keys.drain(..));
+        if effects.is_destructive {
+            self.created_keys.clear();
+        }
+        self.times.append(std::mem::take(&mut effects.times));
         self.keeps_logged_time.extend(effects.keeps_logged_time.drain(..));
         self.orphaned_inodes.extend(effects.orphaned_inode);
     }
 
-    /// Call it after another fence, during which other clients can have seen later times.
-    pub fn forget_directory_times(&mut self) {
+    /// Call it after another fence, during which other clients can have seen the created items and later times.
+    pub fn record_fence(&mut self) {
+        self.created_keys.clear();
         self.keeps_logged_time.clear();
+    }
+
+    pub fn record_release(&mut self, range: &KeyRange) {
+        self.created_keys.extract_if(range.to_std_range(), |_| true).for_each(drop);
+    }
+
+    /// Whether no other client has given `directory` a time after the `logged` one.
+    pub fn is_latest_time(
+        &self,
+        operation: &mut Operation<'_>,
+        directory: InodeNumber,
+        logged: DirectoryTimeValue,
+    ) -> Result<bool, Blocked> {
+        let Some(stored) = operation.get_directory_time(directory)? else { return Ok(true) };
+        let key = Key::for_directory_time(directory);
+        let fingerprint = Fingerprint::for_item(&key, Some(&stored.encode()));
+        Ok(stored.ctime < logged.ctime || self.times.find_logged_fingerprint(&key, fingerprint).is_some())
     }
 }
 
 pub(super) struct Repetition<'a, 'b> {
     operation: &'a mut Operation<'b>,
     context: &'a ReplayContext,
+    /// Of the record.
+    index: usize,
     effects: Effects,
     /// Whether the record's project states have been compared, so that the logged ones are written.
     has_read_project_state: bool,
@@ -90,10 +120,12 @@ impl<'a, 'b> Repetition<'a, 'b> {
         operation: &'a mut Operation<'b>,
         steps: &[Step],
         context: &'a ReplayContext,
+        index: usize,
     ) -> Result<Effects, Conflict> {
         let mut repetition = Self {
             operation,
             context,
+            index,
             effects: Effects::default(),
             has_read_project_state: false,
             inherited_project_id: ProjectId::NONE,
@@ -123,7 +155,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
                 let value =
                     self.operation.get(&key, LockMode::Shared)?.and_then(|value| decode_inode(&key, &value));
                 if value.is_some_and(|value| value.get_project_state() != state) {
-                    return Err(Conflict::ChangedRead(Some(key)));
+                    return Err(Conflict::ChangedRead(key));
                 }
                 self.has_read_project_state = true;
             }
@@ -134,7 +166,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
                 if Fingerprint::for_items(&self.operation.scan(&scan.range, scan.mode, scan.limit)?)
                     != scan.fingerprint
                 {
-                    return Err(Conflict::ChangedRead(Some(scan.range.start.clone())));
+                    return Err(Conflict::ChangedRead(scan.range.start.clone()));
                 }
             }
             Step::CheckClosed(inode) => {
@@ -142,7 +174,6 @@ impl<'a, 'b> Repetition<'a, 'b> {
                     self.store_orphan(inode)?;
                 }
             }
-            Step::UnknownAnswer | Step::UnknownCachedAnswer => return Err(Conflict::ChangedRead(None)),
             Step::AddUid(_) | Step::StartCaching(_) => {}
             Step::UseDeleteCredit => self.operation.use_delete_credit(),
             Step::Put(ref key, ref value) => self.repeat_put(key, value)?,
@@ -151,14 +182,10 @@ impl<'a, 'b> Repetition<'a, 'b> {
                 self.operation.delete(key.clone())?
             }
             Step::TouchDirectory(directory, time) => {
-                if !self.restore_directory_time(directory, time, LockMode::ConcurrentWrite)? {
-                    self.operation.touch_directory(directory)?
-                }
+                self.repeat_directory_time(directory, time, LockMode::ConcurrentWrite)?
             }
             Step::SetDirectoryMtime(directory, time) => {
-                if !self.restore_directory_time(directory, time, LockMode::Exclusive)? {
-                    self.operation.set_directory_mtime(directory, time.mtime)?
-                }
+                self.repeat_directory_time(directory, time, LockMode::Exclusive)?
             }
             Step::WriteChunk { ref key, offset, end_offset, ref contents } => {
                 self.splice_chunk(key, offset, Extent::Inline(contents.clone()), end_offset)?
@@ -170,32 +197,44 @@ impl<'a, 'b> Repetition<'a, 'b> {
         Ok(())
     }
 
-    /// Whether the item, or the file of a chunk, did not exist before the replay.
+    /// Whether the item, or the file of a chunk, is among the created ones.
     fn is_created(&self, key: &Key) -> bool {
         let key = key.to_lock_key();
         self.context.created_keys.contains(&key) || self.effects.created_keys.contains(&key)
     }
 
-    /// Writes the logged `time`, unless the directory has had a later one. Returns whether it has.
-    fn restore_directory_time(
+    /// Writes the `logged` time, unless another client has written a later one or has missed it. `mode` is exclusive if a program has
+    /// chosen the mtime.
+    fn repeat_directory_time(
         &mut self,
         directory: InodeNumber,
-        time: DirectoryTimeValue,
+        logged: DirectoryTimeValue,
         mode: LockMode,
-    ) -> Result<bool, Blocked> {
-        let key = Key::for_directory_time(directory);
+    ) -> Result<(), Blocked> {
+        let (key, is_missed) = (Key::for_directory_time(directory), self.needs_current_time(directory));
         self.operation.lock_key(&key, mode)?;
-        let mut keeps_time = self.context.keeps_logged_time.get(&directory).copied();
-        if keeps_time.is_none() || mode == LockMode::Exclusive {
-            keeps_time = Some(
-                self.operation.get_directory_time(directory)?.is_none_or(|stored| stored.ctime < time.ctime),
-            );
-            self.effects.keeps_logged_time.extend(keeps_time.map(|keeps_time| (directory, keeps_time)));
+        let is_latest = match self.context.keeps_logged_time.get(&directory) {
+            // The current time would hide a concurrent change by another client from later comparisons.
+            Some(&is_latest) if mode != LockMode::Exclusive && !(is_latest && is_missed) => is_latest,
+            _ => self.context.is_latest_time(self.operation, directory, logged)?,
+        };
+        self.effects.keeps_logged_time.push((directory, is_latest));
+        if is_latest && !is_missed {
+            self.operation.buffer_directory_time(key, logged);
+            return Ok(());
         }
-        if keeps_time == Some(true) {
-            self.operation.buffer_directory_time(key, time);
+        let written = if mode == LockMode::Exclusive {
+            self.operation.set_directory_mtime(directory, logged.mtime)?;
+            self.operation.lock_directory_time(directory)?.expect("the operation has written the time")
+        } else {
+            self.operation.touch_directory(directory)?;
+            DirectoryTimeValue::for_modification(self.operation.read_clock())
+        };
+        if is_latest {
+            self.effects.times.add_time(directory, logged.ctime.into(), written.ctime.into());
+            self.add_advanced_value(&key, &logged.encode(), &written.encode());
         }
-        Ok(keeps_time == Some(true))
+        Ok(())
     }
 
     /// Removes the last link of `inode` instead of deleting it. The record's remaining writes of that inode are skipped.
@@ -204,7 +243,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
         let value =
             self.operation.get(&key, LockMode::Exclusive)?.and_then(|bytes| InodeValue::decode(&bytes).ok());
         let Some(value) = value.filter(|value| value.link_count == 1) else {
-            return Err(Conflict::ChangedRead(Some(key)));
+            return Err(Conflict::ChangedRead(key));
         };
         self.effects.is_destructive |= !self.is_created(&key);
         self.effects.orphaned_inode = Some(inode);
@@ -231,7 +270,11 @@ impl<'a, 'b> Repetition<'a, 'b> {
         {
             self.inherited_project_id = directory.get_child_project_id();
         }
-        if Fingerprint::for_item(key, value.as_ref()) == expected {
+        let fingerprint = Fingerprint::for_item(key, value.as_ref());
+        let mut times = [&self.effects.times, &self.context.times].into_iter();
+        if fingerprint == expected
+            || times.any(|times| times.find_logged_fingerprint(key, fingerprint) == Some(expected))
+        {
             Ok(())
         } else {
             Err(build_conflict(key, value.as_ref(), expected))
@@ -255,6 +298,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
             }
             _ => value.clone(),
         };
+        let value = self.advance_inode_times(key, old_value.as_ref(), value);
         self.inspect_put(key, old_value, &value);
         self.operation.put(key.clone(), value)?;
         if let Some((inode, old)) = self.replaced_inode
@@ -266,6 +310,39 @@ impl<'a, 'b> Repetition<'a, 'b> {
                 .ok_or(Conflict::ProjectBoundary(inode))?;
         }
         Ok(())
+    }
+
+    /// Returns the value to write instead of `value`.
+    fn advance_inode_times(&mut self, key: &Key, old_value: Option<&Bytes>, value: Bytes) -> Bytes {
+        let inode = parse_item_key(key).inode;
+        let Some(logged) = decode_inode(key, &value).filter(|_| self.needs_current_time(inode)) else {
+            return value;
+        };
+        let old_ctime = old_value.and_then(|value| decode_inode(key, value)).map(|old| old.ctime);
+        let mut ctime = self.get_written_time(inode, logged.ctime);
+        if old_ctime != Some(ctime) {
+            ctime = self.operation.read_clock().into();
+            self.effects.times.add_time(inode, logged.ctime, ctime);
+        }
+        let written =
+            InodeValue { ctime, mtime: self.get_written_time(inode, logged.mtime), ..logged }.encode();
+        self.add_advanced_value(key, &value, &written);
+        written
+    }
+
+    fn needs_current_time(&self, inode: InodeNumber) -> bool {
+        self.context.times.contains_inode(inode)
+            || self.operation.state.process.replay_gate.has_missed_change(inode, self.index)
+    }
+
+    fn get_written_time(&self, inode: InodeNumber, logged: Timestamp) -> Timestamp {
+        let mut times = [&self.effects.times, &self.context.times].into_iter();
+        times.find_map(|times| times.find_written_time(inode, logged)).unwrap_or(logged)
+    }
+
+    fn add_advanced_value(&mut self, key: &Key, logged: &Bytes, written: &Bytes) {
+        let [logged, written] = [logged, written].map(|value| Fingerprint::for_item(key, Some(value)));
+        self.effects.times.add_value(key, logged, written);
     }
 
     fn derive_project_state(&self, mut logged: InodeValue, old: Option<InodeValue>) -> InodeValue {
@@ -317,7 +394,7 @@ fn build_conflict(key: &Key, value: Option<&Bytes>, expected: Fingerprint) -> Co
     if expected.is_of_orphan() && value.is_none_or(is_deleted) {
         Conflict::SweptFile(parse_item_key(key).inode)
     } else {
-        Conflict::ChangedRead(Some(key.clone()))
+        Conflict::ChangedRead(key.clone())
     }
 }
 

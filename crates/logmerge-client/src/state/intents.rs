@@ -126,6 +126,12 @@ impl State {
         while let Some(intent) = self.items.intents_mut().pop_durable_record() {
             self.process.record_intent(intent.record.sequence);
             intent.handle.set_outcome(Some(intent.record.sequence));
+            // The commits that precede the record are durable, but may not have finished.
+            let earlier =
+                self.items.frozen().iter().filter(|frozen| frozen.sequence < intent.record.sequence);
+            Vec::from_iter(earlier.cloned())
+                .iter()
+                .for_each(|frozen| self.retain_answers(&frozen.contents.log));
             self.retain_answers(&intent.log);
         }
     }

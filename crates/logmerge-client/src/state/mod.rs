@@ -85,8 +85,7 @@ macro_rules! borrow_lock_view {
             operations: &$state.operations,
             open_inodes: &$state.process.open_inodes,
             free_inodes: &$state.free_inodes,
-            invalidations: (!$state.process.replay_gate.ignores_invalidations())
-                .then_some(&$state.process.invalidations),
+            invalidations: $state.process.replay_gate.select_invalidations(&$state.process.invalidations),
         }
     };
 }

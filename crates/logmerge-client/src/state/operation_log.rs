@@ -26,8 +26,16 @@ impl State {
     /// Empties the log of the open transaction, unless an operation is uncommitted.
     pub fn retire_idle_log(&mut self) {
         if let Some(log) = self.items.take_idle_log() {
+            if log.is_at_answer_limit(&self.environment.settings) {
+                self.signals.state_changed.notify_waiters();
+            }
             self.retain_answers(&log);
         }
+    }
+
+    /// Whether operations must wait until the uncommitted ones have been committed.
+    pub fn is_log_at_limit(&self) -> bool {
+        self.items.open().log.is_at_answer_limit(&self.environment.settings) && self.needs_answer_log()
     }
 
     pub fn handle_log_growth(&self, growth: LogGrowth) {

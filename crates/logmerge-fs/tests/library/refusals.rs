@@ -162,6 +162,18 @@ async fn lock_that_was_taken_and_released_is_lost_and_refuses_its_uid_until_it_i
 }
 
 #[tokio::test(start_paused = true)]
+async fn lock_that_root_has_lost_refuses_every_uid_until_it_is_closed() {
+    let (cluster, [client, other]) = start_cluster().await;
+    let (lock, [_, remote]) = (create_lock(1, 0, true), lock_file(&client, &other, &[]).await);
+    let file = client.open_path("file").await.unwrap();
+    assert!(file.try_lock(lock).await.unwrap());
+    run_during_fence(&cluster, &client, async { assert!(remote.try_lock(lock).await.unwrap()) }).await;
+    assert_eq!(get_errno(client.with_caller(USER).write("output", "data").await), libc::EIO);
+    drop(file);
+    client.with_caller(USER).write("output", "data").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn lock_that_was_reported_as_free_is_lost_until_its_file_is_closed() {
     let (cluster, [client, other]) = start_cluster().await;
     let lock = create_lock(1, 0, true);

@@ -1,5 +1,8 @@
 //! What a fenced client repeats of its uncommitted operations, and what it must not repeat.
 
+mod mapped_pages;
+mod times;
+
 use std::time::Duration;
 
 use logmerge_fs::*;
@@ -410,6 +413,40 @@ async fn change_under_a_file_lock_is_committed_before_the_unlock() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn change_is_committed_before_a_lock_request_reports_a_conflict() {
+    let fixture @ Fixture { local, remote, .. } = &Fixture::start(&[("lock", "")]).await;
+    let lock = FileLock::for_whole_file(LockOwner::Flock(1), true);
+    let [local_file, remote_file] =
+        [local.open_path("lock").await.unwrap(), remote.open_path("lock").await.unwrap()];
+    assert!(remote_file.try_lock(lock).await.unwrap());
+    local.write("marker", "").await.unwrap();
+    assert!(!local_file.try_lock(lock).await.unwrap());
+    fixture.fence_local().await;
+    assert!(fixture.read_remote("marker").await.is_some());
+}
+
+#[tokio::test(start_paused = true)]
+async fn replay_outlasts_any_number_of_fences() {
+    const FENCE_COUNT: u64 = 12;
+    let fixture @ Fixture { cluster, local, .. } = &Fixture::start(&[]).await;
+    cluster.network().set_latency(Duration::from_millis(20)..=Duration::from_millis(20));
+    for index in 0..10 {
+        local.write(index.to_string(), "data").await.unwrap();
+    }
+    fixture.fence_local().await;
+    for fence_count in 1..FENCE_COUNT {
+        cluster.network().heal_partitions();
+        while local.fence_count() < fence_count || local.get_registration().is_none() {
+            sleep(Duration::from_millis(1)).await;
+        }
+        cluster.network().isolate_host("client-0");
+        sleep(cluster.config().settings.lease * 20).await;
+    }
+    assert_eq!((fixture.rejoin().await, local.fence_count()), (Vec::new(), FENCE_COUNT));
+    assert_eq!(fixture.read_remote("9").await.unwrap(), "data");
+}
+
+#[tokio::test(start_paused = true)]
 async fn frozen_transaction_is_written_again() {
     let fixture @ Fixture { cluster, local, .. } = &Fixture::start(&[]).await;
     let contents = "x".repeat(200_000);
@@ -560,24 +597,30 @@ async fn overwritten_data_counts_toward_the_dirty_limit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn answers_that_overflow_the_log_count_as_changed_and_repeated_ones_take_no_space() {
-    for name_count in [10, 200_000] {
+async fn reads_wait_while_the_log_is_full_and_repeated_answers_take_no_space() {
+    const LOOKUP_COUNT: usize = 400_000;
+    for (name_count, is_changed) in [(10, false), (LOOKUP_COUNT, false), (LOOKUP_COUNT, true)] {
         let settings = Settings { dirty_limit: ByteSize::mib(1), ..Settings::default() };
-        let fixture @ Fixture { cluster, local, .. } =
+        let fixture @ Fixture { cluster, local, remote, .. } =
             &Fixture::start_with_settings(settings, &[("directory/file", "")]).await;
         let directory = local.resolve_path("directory").await.unwrap();
         local.read_dir("directory").await.unwrap();
         local.write("output", "data").await.unwrap();
         cluster.network().isolate_host("client-0");
-        for index in 0..200_000 {
-            assert_eq!(
-                get_errno(local.lookup_inode(directory, (index % name_count).to_string()).await),
-                libc::ENOENT
-            );
+        let mut answer_count = 0;
+        while answer_count < LOOKUP_COUNT {
+            let lookup = local.lookup_inode(directory, (answer_count % name_count).to_string());
+            let Ok(result) = tokio::time::timeout(Duration::from_secs(1), lookup).await else { break };
+            assert_eq!(get_errno(result), libc::ENOENT);
+            answer_count += 1;
         }
+        assert_eq!(answer_count < LOOKUP_COUNT, name_count > 10, "answer_count={answer_count}");
         fixture.fence_local().await;
         fixture.miss_change("output").await;
-        assert_eq!(fixture.rejoin().await, &CHANGED_ANSWER[..usize::from(name_count > 10)]);
+        if is_changed {
+            remote.write(format!("directory/{}", answer_count - 1), "").await.unwrap();
+        }
+        assert_eq!(fixture.rejoin().await, &CHANGED_ANSWER[..usize::from(is_changed)]);
         assert_eq!(fixture.read_remote("output").await.unwrap(), "data");
     }
 }
