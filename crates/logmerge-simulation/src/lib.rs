@@ -16,6 +16,7 @@ mod lock_workload;
 mod model_workload;
 mod options;
 mod progress;
+mod replays;
 mod requests;
 mod size_workload;
 mod snapshots;
@@ -43,6 +44,7 @@ pub use self::fences::run_fence_seed;
 pub use self::history::History;
 use self::options::{can_fill_stores, choose_value, generate_options, generate_process_settings};
 pub use self::progress::{ClientFault, check_progress};
+pub use self::replays::run_replay_seed;
 use self::snapshots::SnapshotWorkload;
 
 /// The shortest lease with which every timeout has its default proportion.

@@ -7,7 +7,8 @@ use std::process::ExitCode;
 use clap::{Parser, ValueEnum};
 use logmerge_runtime::LockPredictorKind;
 use logmerge_simulation::{
-    run_fence_seed, run_reader_seed, run_seed, run_seed_with_predictor, run_snapshot_seed, run_upgrade_seed,
+    run_fence_seed, run_reader_seed, run_replay_seed, run_seed, run_seed_with_predictor, run_snapshot_seed,
+    run_upgrade_seed,
 };
 use parking_lot::Mutex;
 
@@ -26,6 +27,8 @@ enum Suite {
     RandomPredictor,
     /// `general`, with mostly reads of changes that are only in intent records
     Readers,
+    /// Episodes around the fence of a client with a mapping and a file lock, which must be serializable
+    Replays,
     /// `general` or `readers`, while snapshots are created, read and deleted
     Snapshots,
     /// `general`, with nodes of two versions and then a finalization
@@ -52,6 +55,7 @@ fn main() -> ExitCode {
         Suite::General => run_seed,
         Suite::Upgrades => run_upgrade_seed,
         Suite::Readers => run_reader_seed,
+        Suite::Replays => run_replay_seed,
         Suite::Snapshots => run_snapshot_seed,
         Suite::Fences => run_fence_seed,
         Suite::NoPredictor => |seed| run_seed_with_predictor(seed, LockPredictorKind::None),

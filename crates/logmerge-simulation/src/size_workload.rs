@@ -44,6 +44,16 @@ impl SimulatedKernel {
     }
 }
 
+pub(crate) fn create_unrestricted_credentials() -> Credentials {
+    let all_ids = Vec::from_iter(std::iter::once(0..u64::MAX));
+    Credentials {
+        capabilities: u64::MAX,
+        mapped_uids: all_ids.clone(),
+        mapped_gids: all_ids,
+        ..Credentials::default()
+    }
+}
+
 #[async_trait]
 impl Kernel for SimulatedKernel {
     async fn invalidate_files(self: Arc<Self>, _: Vec<InodeNumber>, retained: Option<LockMode>) {
@@ -53,13 +63,7 @@ impl Kernel for SimulatedKernel {
 
     /// The workloads' uids share their files.
     fn read_credentials(&self, _: Caller) -> Credentials {
-        let all_ids = Vec::from_iter(std::iter::once(0..u64::MAX));
-        Credentials {
-            capabilities: u64::MAX,
-            mapped_uids: all_ids.clone(),
-            mapped_gids: all_ids,
-            ..Credentials::default()
-        }
+        create_unrestricted_credentials()
     }
 
     async fn deliver_closes(self: Arc<Self>, _: bool) {}

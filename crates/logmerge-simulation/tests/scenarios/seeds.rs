@@ -67,6 +67,14 @@ fn first_fence_episodes_have_correct_replays() {
 }
 
 #[test]
+fn first_episodes_with_mappings_and_file_locks_are_serializable() {
+    let totals = run_suite("replays", "24");
+    for outcome in ["clean=", "clean_after_several_fences=", "refused="] {
+        assert!(totals.contains(outcome), "no episode has an outcome (outcome={outcome}):\n{totals}");
+    }
+}
+
+#[test]
 fn seed_replays_identically() {
     let reports = [0, 1, 2].map(run_seed);
     assert!(reports[0] != reports[1]);
