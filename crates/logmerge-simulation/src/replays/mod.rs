@@ -232,18 +232,17 @@ impl Episode<'_> {
         drop(delay_guard);
         cluster.network().heal_partitions();
         let poll_files = async {
-            while disturbance == Disturbance::Polling {
+            loop {
                 remote.read_files().await;
                 remote.client.read_dir(&self.directory).await.expect("list");
                 remote.client.metadata(&self.directory).await.expect("stat");
                 sleep(Duration::from_millis(1)).await;
             }
-            std::future::pending().await
         };
         tokio::select! {
             biased;
             _ = wait_for_replay() => {}
-            () = poll_files => {}
+            () = poll_files, if disturbance == Disturbance::Polling => {}
         }
     }
 
