@@ -13,7 +13,7 @@ Seeds 1002, 1030 and 1046 of the `upgrades` suite ended with a stuck operation.
 | Block on every fence record | Rejected: a clean close and a rejoin leave the same record, and it has neither a name nor a version |
 | Keep the fenced clients in the leader's memory | Rejected: a rolling upgrade restarts every server |
 | **A replicated record for each client process, with its name and version** | Chosen. A rejoin names its previous id and replaces that record. A close, a reported exit or an eviction removes it |
-| Identify the process by a nonce | Rejected: it needs a second index. Its only gain is that a registration whose answer was lost leaves no record |
+| Identify the process by a nonce | Rejected: it needs a second index. Its only gain is that a registration whose answer was lost leaves no record. It was [added later](bugs/history-unanswered-registration-stays-as-silent-client.md) |
 
 The record has to exist before the finalization, so version 4, which no release has yet, was changed and pinned again.
 A crashed host leaves a record until the next upgrade. `finalize --evict-fenced` removes all of them, but only if no other node blocks, so that a premature command loses nothing.

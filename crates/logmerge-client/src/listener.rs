@@ -44,6 +44,9 @@ pub trait ClientListener: Send + Sync {
     /// Called after a fence, before any operation runs, with the advisory locks that this client could not reclaim.
     fn handle_lost_locks(&self, _locks: &[crate::AdvisoryLock]) {}
 
+    /// Called after a fence, before any operation runs, if the cluster may have lost any of this client's commits.
+    fn handle_lost_commits(&self) {}
+
     /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap. See
     /// [`Client::check_sweep_permit`](crate::Client::check_sweep_permit).
     async fn sweep_orphans(&self, permit: SweepPermit);

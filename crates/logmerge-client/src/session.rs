@@ -5,7 +5,7 @@ use std::time::Duration;
 use logmerge_format::{ClientId, InodeNumber};
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
-    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, RequestId, StoreStall,
+    AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ClientMessage, OrphanPermit, RequestId, StoreStall,
 };
 use logmerge_runtime::HashMap;
 use tokio::sync::oneshot;
@@ -22,6 +22,7 @@ pub(crate) enum PendingRequest {
     IntentSegment,
     InodeGroup,
     SweepPermit(oneshot::Sender<bool>),
+    OrphanPermit(oneshot::Sender<OrphanPermit>),
 }
 
 impl PendingRequest {

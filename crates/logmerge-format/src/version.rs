@@ -38,6 +38,8 @@ impl Version {
     pub const BLOCK_REVIVAL: Self = Self(6);
     /// The commit barrier of a scan names the fenced clients too.
     pub const SCAN_BARRIER: Self = Self(6);
+    /// What a fenced client's process keeps is replicated, and the leader decides at its return whether it may replay.
+    pub const FENCED_HOLDINGS: Self = Self(6);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(6);
 

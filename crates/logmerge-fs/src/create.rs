@@ -105,6 +105,7 @@ impl FileSystem {
             inode.value.flags |= InodeValue::LINKABLE;
             inode.store(operation)?;
             operation.open_inode(inode.number)?;
+            operation.watch_openers(inode.number)?;
             Ok((inode.to_attributes(), operation.get_transaction()))
         };
         let (attributes, creation) = self.run_change(&[], create).await?;

@@ -332,7 +332,7 @@ impl FileSystem {
     /// asks one client to do this periodically, so applications need not. Unlike those sweeps, this one does not spare the open
     /// files of a fenced client that has yet to rejoin.
     pub async fn sweep_orphans(&self) -> Result<()> {
-        crate::orphans::sweep_orphans(&self.shared.client, None).await
+        crate::orphans::sweep_all_orphans(&self.shared.client).await
     }
 
     /// Runs `body` as one atomic operation. It may be called several times, so it must have no side effects.
@@ -454,8 +454,12 @@ impl ClientListener for Shared {
         self.lock_holders.record_lost_locks(locks, &self.refusals);
     }
 
+    fn handle_lost_commits(&self) {
+        self.refusals.refuse_uids(self.losses.take_changing_uids(), RefusalReason::LostOperation);
+    }
+
     async fn sweep_orphans(&self, permit: logmerge_rpc::messages::SweepPermit) {
-        if let Err(error) = crate::orphans::sweep_orphans(&self.client, Some(permit)).await {
+        if let Err(error) = self.orphans.start_sweep(&self.client, permit).await {
             tracing::warn!(%error, "orphan sweep failed");
         }
     }

@@ -107,6 +107,8 @@ pub(crate) struct LossTracker {
     thread_changes: ThreadLocal<CachePadded<Mutex<Vec<ThreadChanges>>>>,
     /// Those that no call on their file has reported.
     failed_writebacks: RwLock<BTreeMap<InodeNumber, FailedWriteback>>,
+    /// The uids that have made a change, committed or not, since the last `take_changing_uids`.
+    changing_uids: Mutex<BTreeSet<u32>>,
 }
 
 impl LossTracker {
@@ -146,6 +148,10 @@ impl LossTracker {
             changes.callers.insert(caller);
             changes.uids.insert(caller.uid);
             changes.inodes.extend(inodes);
+            let mut changing_uids = self.changing_uids.lock();
+            if changing_uids.len() < MAX_SUBJECT_COUNT {
+                changing_uids.insert(caller.uid);
+            }
         }
         if transaction.get_status() == TransactionStatus::Lost {
             return;
@@ -160,6 +166,10 @@ impl LossTracker {
         });
         changes.callers.insert(caller);
         thread_changes.push(changes);
+    }
+
+    pub fn take_changing_uids(&self) -> BTreeSet<u32> {
+        std::mem::take(&mut self.changing_uids.lock())
     }
 
     /// The uids that have lost a change since they were last resumed.

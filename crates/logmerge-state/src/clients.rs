@@ -8,7 +8,8 @@ use std::time::Duration;
 
 use imbl::{OrdMap, OrdSet, Vector};
 use logmerge_format::{
-    BlockRef, ClientId, CommitSummary, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence, TreeId,
+    BlockRef, ClientId, CommitSummary, FieldSince, HybridTime, InodeGroup, InodeNumber, SegmentId, Sequence,
+    TreeId, Version,
 };
 use logmerge_rpc::messages::{CommitOutcome, CommitRecord, FenceRecord, SegmentBatch};
 use logmerge_runtime::HashSet;
@@ -53,6 +54,9 @@ pub(super) struct Evictions {
     last_client_id: ClientId,
     /// Further clients, which are registered or have a fence record.
     client_ids: OrdSet<ClientId>,
+    /// The last client that had registered before a discard of lost metadata.
+    #[serde(with = "FieldSince::<6>")]
+    last_discarded_id: ClientId,
 }
 
 impl Clients {
@@ -103,15 +107,32 @@ impl ClusterState {
     }
 
     pub(super) fn evict_client(&mut self, client_id: ClientId) {
-        self.client_processes.remove(&client_id);
-        if self.is_registered(client_id) || self.clients.fenced.contains_key(&client_id) {
-            self.evictions.client_ids.insert(client_id);
+        for evicted_id in self.evict_process(client_id).into_iter().chain([client_id]) {
+            if self.is_registered(evicted_id) || self.clients.fenced.contains_key(&evicted_id) {
+                self.evictions.client_ids.insert(evicted_id);
+            }
+        }
+    }
+
+    /// Whether a discard of lost metadata has followed the registration of `client_id`.
+    pub(super) fn precedes_discard(&self, client_id: ClientId) -> bool {
+        client_id <= self.evictions.last_discarded_id
+    }
+
+    pub(super) fn evict_clients_for_discard(&mut self) {
+        self.evict_all_clients();
+        if self.version >= Version::FENCED_HOLDINGS {
+            self.evictions.last_discarded_id = self.clients.last_client_id;
         }
     }
 
     pub(super) fn evict_all_clients(&mut self) {
-        self.client_processes.clear();
-        self.evictions = Evictions { last_client_id: self.clients.last_client_id, client_ids: OrdSet::new() };
+        self.evict_all_processes();
+        self.evictions = Evictions {
+            last_client_id: self.clients.last_client_id,
+            client_ids: OrdSet::new(),
+            ..self.evictions
+        };
     }
 
     /// `client_id` is not registered.
@@ -194,6 +215,14 @@ impl ClusterState {
         while clients.fence_order.len() > self.limits.max_fenced_clients as usize
             && let Some(expired_client_id) = clients.fence_order.pop_front()
         {
+            // Clients that close must not displace one that may return.
+            if self.version >= Version::FENCED_HOLDINGS
+                && self.client_processes.contains_key(&expired_client_id)
+                && self.client_processes.len() <= self.limits.max_fenced_clients as usize / 2
+            {
+                clients.fence_order.push_back(expired_client_id);
+                continue;
+            }
             clients.fenced.remove(&expired_client_id);
             self.evictions.client_ids.remove(&expired_client_id);
             self.intents.last_numbers.remove(&expired_client_id);

@@ -72,6 +72,7 @@ fn summarize_output(output: &Output) -> [u64; 2] {
         Output::IntentSegment(ref segment) => {
             [19, segment.as_ref().map_or(0, |segment| segment.segment_id.0)]
         }
+        Output::AlreadyRegistered(client_id) => [20, client_id.0],
     }
 }
 
@@ -145,6 +146,7 @@ impl ClusterState {
         let addresses = self.server_addresses.iter().map(|address| xxh3_64_with_seed(address.as_bytes(), 0));
         let hash = extend_hash(self.digests.output_hash, counters.into_iter().chain(groups).chain(addresses));
         let hash = extend_hash(hash, Some(self.quotas.by_id().len() as u64).filter(|count| *count > 0));
+        let hash = extend_hash(hash, Some(self.fenced_holdings.len() as u64).filter(|count| *count > 0));
         let hash = extend_hash(hash, self.list_snapshot_digest_numbers());
         self.digests.recorded_digest = extend_hash(hash, self.usage.list_digest_numbers());
         self.digests.recorded_index = self.applied_index;

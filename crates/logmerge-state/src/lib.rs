@@ -50,6 +50,7 @@ use logmerge_rpc::messages::{
 };
 use serde::{Deserialize, Serialize};
 
+pub use self::client_processes::{FencedHoldings, HoldingsTable, ProcessCommand};
 pub use self::digest::DigestVotes;
 pub use self::feed::{EntryChanges, FeedFilter, FeedUpdate, IndexPage, PageRequest, ShardServerState};
 pub use self::host_state::{HostState, Registrations};
@@ -167,7 +168,7 @@ pub enum Command {
     LockHistory(LockHistoryCommand),
     /// Replaces what `list_witness_sets` returns. Output: `Done`.
     SetWitnessSets(Vec<WitnessSet>),
-    /// Output: `Registered`.
+    /// Output: `Registered` or `AlreadyRegistered`.
     RegisterProcess {
         name: String,
         lease: Duration,
@@ -192,6 +193,9 @@ pub enum Command {
     /// Replaces these stores' addresses in the cluster map, each until that store registers. Output: `Done`.
     #[serde(with = "VariantSince::<6>")]
     OverrideStoreAddresses(Vec<(StoreId, String)>),
+    /// Output: `Done`.
+    #[serde(with = "VariantSince::<6>")]
+    Process(ProcessCommand),
 }
 
 impl Command {
@@ -209,6 +213,8 @@ impl Command {
 pub enum Output {
     Done,
     Registered(ClientId),
+    /// The process has not learned of this registration, and repeats it.
+    AlreadyRegistered(ClientId),
     /// Also the output of any command whose `client_id` is not registered.
     Fenced(FenceRecord),
     Committed(CommitOutcome),
@@ -267,6 +273,8 @@ pub struct ClusterState {
     pub quotas: Quotas,
     #[serde(with = "FieldSince::<5>")]
     pub snapshots: Snapshots,
+    #[serde(with = "FieldSince::<6>")]
+    fenced_holdings: HoldingsTable,
 }
 
 impl StateMachine for ClusterState {
@@ -315,6 +323,9 @@ impl StateMachine for ClusterState {
         if self.version < Version::SNAPSHOTS && version >= Version::SNAPSHOTS {
             self.ledger.count_main_tree_bytes();
         }
+        if self.version < Version::FENCED_HOLDINGS && version >= Version::FENCED_HOLDINGS {
+            self.record_unknown_holdings();
+        }
         self.version = self.version.max(version);
         if has_uncounted_inodes {
             self.reset_usage();
@@ -361,9 +372,10 @@ impl ClusterState {
                 return Err(format!("the client has an open intent segment (client_id={client_id})"));
             }
             Command::RegisterProcess { name, lease, identity } => {
-                return self.register_process(&name, lease, identity).map(Output::Registered);
+                return self.register_process(&name, lease, identity);
             }
-            Command::RemoveProcess(client_id) => _ = self.client_processes.remove(&client_id),
+            Command::RemoveProcess(client_id) => self.remove_process(client_id),
+            Command::Process(command) => self.apply_process_command(command),
             Command::FenceClient { client_id } => return Ok(self.fence_client(client_id)),
             Command::Commit { client_id, record } => {
                 return self.apply_commit(client_id, *record).map(Output::Committed);
@@ -421,7 +433,7 @@ impl ClusterState {
             Command::RecordDigest => return Ok(Output::Digest(self.record_digest())),
             Command::CheckDigests(votes) => self.digests.check_votes(self.applied_index, &votes),
             Command::EvictClient(client_id) => self.evict_client(client_id),
-            Command::EvictAllClients => self.evict_all_clients(),
+            Command::EvictAllClients => self.evict_clients_for_discard(),
             Command::LockHistory(command) => self.lock_history.apply_command(self.applied_index, command),
             Command::SetWitnessSets(sets) => self.set_witness_sets(sets)?,
             Command::SetServerAddresses(addresses) => self.server_addresses = Arc::new(addresses),

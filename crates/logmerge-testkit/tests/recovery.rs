@@ -32,6 +32,12 @@ async fn commit_file(client: &FileSystem, name: &str) {
     client.commit().await.unwrap();
 }
 
+/// For a client whose commits a rollback has taken back.
+async fn assert_refused_and_resume(client: &FileSystem) {
+    assert_eq!(client.create_dir("refused").await.unwrap_err().errno(), libc::EIO);
+    client.resume();
+}
+
 async fn assert_files(client: &FileSystem, expected_names: &[&str]) {
     let mut names = Vec::from_iter(client.read_dir("/").await.unwrap().into_iter().map(|entry| entry.name));
     names.sort();
@@ -123,6 +129,8 @@ async fn running_clients_and_stores_discard_the_commits_that_a_recovery_lost() {
     recover_from_survivor(&cluster).await;
 
     commit_file(&connect_client(&cluster).await, "new-0").await;
+    assert_refused_and_resume(&known_client).await;
+    assert_refused_and_resume(&unknown_client).await;
     commit_file(&known_client, "new-1").await;
     commit_file(&unknown_client, "new-2").await;
     let expected_names = ["kept", "new-0", "new-1", "new-2"];
@@ -543,6 +551,7 @@ async fn shard_server_discards_the_commands_that_a_recovery_lost() {
 
     let has_new_id = |status: &ClusterStatus| matches!(&status.shard_servers[..], [server] if server.id > old_id && server.load.shards > 0);
     cluster.wait_for_status(has_new_id).await;
+    assert_refused_and_resume(&client).await;
     commit_file(&client, "new").await;
     assert_consistent(&cluster, &["kept", "new"]).await;
 }

@@ -10,7 +10,6 @@ import os
 from pathlib import Path
 
 from fixture.fences import (
-    evict_mount,
     fence_first_mount,
     list_refused_uids,
     resume_mount,
@@ -59,7 +58,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     run_command("sync", "-f", local)
 
     def write_as_next_holders() -> None:
-        evict_mount(cluster, local)
+        # Waits for the fence. An eviction would also free the intact lock.
+        os.listdir(remote / "intact lock")
         for name in lost_names:
             with (remote / name / "lock").open() as lock:
                 fcntl.flock(lock, fcntl.LOCK_EX)

@@ -7,6 +7,7 @@ import re
 import time
 from pathlib import Path
 
+from fixture.fences import resume_mount
 from fixture.files import try_call, write_synced_file
 from fixture.isolation import run_scenario
 from fixture.loopback_cluster import start_servers_and_stores
@@ -30,7 +31,13 @@ def main(binary: str, directory: Path, is_control: bool) -> bool:
     print(cluster.check_command("discard-lost-metadata", "--confirm", code))
     if is_control:
         cluster.start_mount(1)
-    wait_until(lambda: try_call(write_synced_file, path, b"restored") == "ok", 10)
+
+    def resume_and_write() -> None:
+        # The discard has taken back root's file, so the mount refuses that uid.
+        resume_mount(path.parent)
+        write_synced_file(path, b"restored")
+
+    wait_until(lambda: try_call(resume_and_write) == "ok", 10)
     result = try_call(write_synced_file, path, b"restored")
     print(f"expected: ok\nactual: {result}")
     return result != "ok"

@@ -13,6 +13,7 @@ import signal
 import time
 from pathlib import Path
 
+from fixture.fences import resume_mount
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
 from fixture.processes import require, run_command, start_process, wait_until
@@ -23,6 +24,8 @@ is_written = mmap.mmap(-1, 1)
 def write_file(path: Path) -> None:
     for _ in range(20):
         try:
+            # A rollback refuses the uids that have written.
+            resume_mount(path.parent)
             with open(path, "wb", buffering=0) as file:
                 file.write(os.urandom(200_000))
                 os.fsync(file.fileno())

@@ -15,8 +15,8 @@ use bytes::Bytes;
 use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange, Sequence};
 use logmerge_rpc::Transport;
 use logmerge_rpc::messages::{
-    ClientLockMessage, ClientMessage, ClientRegistration, LockMode, MAX_REPORTED_REFUSALS, Refusal,
-    SweepPermit,
+    ClientLockMessage, ClientMessage, ClientProcessMessage, ClientRegistration, LockMode,
+    MAX_REPORTED_REFUSALS, OrphanPermit, Refusal, SweepPermit,
 };
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -217,6 +217,25 @@ impl Client {
     /// so only [`Operation::is_open_elsewhere`] can prove that the inode is closed.
     pub async fn check_open_elsewhere(&self, inode: InodeNumber) -> Result<bool, ClientError> {
         self.shared.check_open_elsewhere(inode).await
+    }
+
+    /// Asks which of at most `MAX_PERMIT_INODES` orphans a fenced client may have open. Returns `None` if the cluster version
+    /// does not record that.
+    pub async fn request_orphan_permit(
+        &self,
+        inodes: &[InodeNumber],
+    ) -> Result<Option<OrphanPermit>, ClientError> {
+        if !self.shared.state.read().has_fenced_holdings() {
+            return Ok(None);
+        }
+        let create_message =
+            |request_id| ClientProcessMessage::RequestOrphanPermit { request_id, inodes: inodes.to_vec() };
+        self.shared.call_leader(PendingRequest::OrphanPermit, create_message).await.map(Some)
+    }
+
+    /// Reverses [`Operation::watch_openers`].
+    pub fn unwatch_openers(&self, inode: InodeNumber) {
+        self.shared.state.read().locks.unwatch_openers(inode);
     }
 
     /// Whether no client has been fenced since the leader issued `permit`. An inode that was found closed before this call was

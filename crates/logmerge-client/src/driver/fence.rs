@@ -8,7 +8,7 @@ use tokio::task::JoinSet;
 
 use crate::replay::Replay;
 use crate::shared::Shared;
-use crate::state::Lifecycle;
+use crate::state::{Lifecycle, State};
 
 #[derive(Default)]
 pub(super) struct FenceRecovery {
@@ -27,6 +27,7 @@ impl FenceRecovery {
         state.confirm_applied_records(record.get_last_applied_transaction().unwrap_or(0));
         state.confirm_published_intents(record.get_last_intent_number().unwrap_or(0));
         let items = state.reset_registration();
+        state.process.last_fence_record = Some(record);
         self.fenced_id = self.fenced_id.or(client_id);
         let replay = match &mut self.replay {
             Some(replay) => {
@@ -59,6 +60,15 @@ impl FenceRecovery {
 
     /// Runs the pending replay, if any. A fence may cancel it.
     pub async fn run_replay(&mut self, shared: &Arc<Shared>) -> Infallible {
+        let read_decision = |state: &mut State| {
+            state.session.client_id().map(|_| std::mem::take(&mut state.process.is_replay_forbidden))
+        };
+        // An eviction can follow the fence record that the client has received.
+        if let Some(replay) = &mut self.replay
+            && shared.wait_until(read_decision).await == Ok(true)
+        {
+            replay.forbid();
+        }
         if let Some(replay) = &mut self.replay
             && let Ok(changes) = Box::pin(replay.run(shared)).await
         {

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use futures::future::{self, BoxFuture, FutureExt, OptionFuture};
-use logmerge_rpc::messages::{AdvisoryLock, ClientMessage, FenceRecord, ServerMessage};
+use logmerge_rpc::messages::{AdvisoryLock, ClientMessage, FenceRecord, RejoinDecision, ServerMessage};
 use logmerge_rpc::{Receiver, RpcError, Sender, Service};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
@@ -234,6 +234,19 @@ impl Shared {
         state.advisory.finish_reclaim(lost_locks);
         state.process.lost_lock_uids.extend(lost_locks.iter().map(|lock| lock.uid));
     }
+
+    /// Call it before the replay can start.
+    fn apply_rejoin_decision(&self, decision: RejoinDecision) {
+        // A fence record acknowledges commits without their position, and a rollback causes no `Expired`.
+        let has_earlier_fence =
+            matches!(self.state.lock().process.last_fence_record, Some(FenceRecord::Expired { .. }));
+        let has_lost_commits = decision == RejoinDecision::LostCommits
+            || decision == RejoinDecision::Rollback && has_earlier_fence;
+        if let Some(listener) = self.get_listener().filter(|_| has_lost_commits) {
+            listener.handle_lost_commits();
+        }
+        self.state.lock().process.is_replay_forbidden |= decision != RejoinDecision::Replay;
+    }
 }
 
 async fn run_stream(
@@ -276,6 +289,7 @@ async fn run_stream(
                 unanswered_renewal_count += 1;
                 if is_open {
                     let mut state = shared.state.lock();
+                    state.report_finished_rejoin();
                     state.maintain_credit();
                     state.return_idle_quota_credit();
                     state.release_idle_locks();
@@ -295,7 +309,8 @@ async fn run_stream(
                 if std::mem::take(&mut silent_check_count) >= SILENT_RELAY_CHECKS {
                     relay_search = None;
                 }
-                if let Ok(ServerMessage::Opened { lost_locks, .. }) = &message {
+                if let Ok(ServerMessage::Opened { lost_locks, rejoin_decision, .. }) = &message {
+                    shared.apply_rejoin_decision(*rejoin_decision);
                     shared.finish_lock_reclaim(lost_locks);
                 }
                 let mut state = shared.state.lock();

@@ -135,6 +135,11 @@ impl InodeUses {
         self.changes.event_receiver.take().expect("a client has one task for inode events")
     }
 
+    /// Whether an inode that was open or in use at a fence has yet to be reported, or its `Reconnected` to be handled.
+    pub fn has_unchecked_fenced_inodes(&self) -> bool {
+        !self.fenced_inodes.is_empty() || self.changes.unchecked_inodes.contains_key(&RecheckCause::Fence)
+    }
+
     pub fn has_unordered_move(&self) -> bool {
         let Changes { announcements, notifications, .. } = &self.changes;
         announcements.values().any(|announcement| announcement.change != InodeChange::Owner)

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use logmerge_format::{ClientId, InodeNumber, Key, KeyKind, KeyRange, Sequence};
 use logmerge_rpc::messages::{ClientReport, LockMode, ReleasedLocks, ShardId, ShardKeys};
+use parking_lot::Mutex;
 
 use super::cache::LockCache;
 use super::early_release::EarlyReleases;
@@ -17,6 +18,8 @@ use crate::keys::{Restriction, get_spanned_inodes, is_permitted, is_single_name}
 
 /// The most held parts by which a release replaces its revoked range.
 const MAX_LISTED_PARTS: usize = 4096;
+/// Past it, a further inode counts as opened by another client (I12).
+const MAX_WATCHED_INODES: usize = 1 << 16;
 /// Held ranges examined for each range that a grant adds while the lock cache is over its limit.
 pub(crate) const RELEASE_STEPS_PER_RANGE: usize = 32;
 
@@ -29,6 +32,8 @@ pub(crate) struct Locks {
     unpublished: UnpublishedRanges,
     /// Exclusively locked inodes that another client had open at the time of the grant.
     open_elsewhere: BTreeSet<InodeNumber>,
+    /// Watched inodes that were not in `open_elsewhere`, and whose exclusive lock has been held since.
+    unshared_inodes: Mutex<BTreeSet<InodeNumber>>,
     recent_uses: RecentUses,
     time_slices: TimeSlices,
     /// Where the search for excess locks resumes.
@@ -93,7 +98,24 @@ impl Locks {
         }
         if let Some((first, last)) = range.get_locked_inodes() {
             self.open_elsewhere.extract_if(first..=last, |_| true).for_each(drop);
+            self.unshared_inodes.get_mut().extract_if(first..=last, |_| true).for_each(drop);
         }
+    }
+
+    /// The exclusive lock of `inode` is held.
+    pub fn watch_openers(&self, inode: InodeNumber) {
+        let mut inodes = self.unshared_inodes.lock();
+        if !self.is_open_elsewhere(inode) && inodes.len() < MAX_WATCHED_INODES {
+            inodes.insert(inode);
+        }
+    }
+
+    pub fn unwatch_openers(&self, inode: InodeNumber) {
+        self.unshared_inodes.lock().remove(&inode);
+    }
+
+    pub fn is_unshared(&self, inode: InodeNumber) -> bool {
+        self.unshared_inodes.lock().contains(&inode)
     }
 
     pub fn is_open_elsewhere(&self, inode: InodeNumber) -> bool {

@@ -279,6 +279,20 @@ impl Operation<'_> {
         Ok(is_reported)
     }
 
+    /// Locks the inode exclusively, for [`Self::may_have_had_other_openers`]. It stays in effect if the operation fails.
+    pub fn watch_openers(&mut self, inode: InodeNumber) -> Result<(), Blocked> {
+        self.lock_key(&Key::for_inode(inode), LockMode::Exclusive)?;
+        if self.state.inode_uses.may_be_shared(inode) {
+            self.state.locks.watch_openers(inode);
+        }
+        Ok(())
+    }
+
+    /// Whether another client may have had the inode open at any time since [`Self::watch_openers`]. Takes no lock.
+    pub fn may_have_had_other_openers(&self, inode: InodeNumber) -> bool {
+        self.state.inode_uses.may_be_shared(inode) && !self.state.locks.is_unshared(inode)
+    }
+
     /// Charges the operation to the credit that is granted on a full file system.
     pub fn use_delete_credit(&mut self) {
         if !std::mem::replace(&mut self.uses_delete_credit, true) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use logmerge_format::Sequence;
-use logmerge_rpc::messages::{RaftPosition, Refusal, SweepPermit, WitnessRecord};
+use logmerge_rpc::messages::{FenceRecord, RaftPosition, Refusal, SweepPermit, WitnessRecord};
 
 use super::hybrid_clock::HybridClock;
 use super::lease::Lease;
@@ -33,6 +33,13 @@ pub(crate) struct ProcessState {
     pub last_position: Option<WitnessRecord>,
     /// From the last `Opened`.
     pub last_client_id: Option<logmerge_format::ClientId>,
+    /// See `ProcessIdentity::nonce`. The first `Open` sets it.
+    pub nonce: Option<u64>,
+    /// The leader has forbidden the replay when it answered the current registration.
+    pub is_replay_forbidden: bool,
+    /// The process has been fenced, and has sent no `FinishRejoin` on the current stream.
+    pub has_unreported_rejoin: bool,
+    pub last_fence_record: Option<FenceRecord>,
     /// The uids of the advisory locks that a registration could not reclaim.
     pub lost_lock_uids: BTreeSet<u32>,
     /// As last reported to the leader.

@@ -2,10 +2,10 @@
 //!
 //! Messages are sent and applied under the state lock, so the leader sees the client's state changes in order.
 
-use logmerge_format::{InodeGroup, KeyRange};
+use logmerge_format::{InodeGroup, KeyRange, Version};
 use logmerge_rpc::Sender;
 use logmerge_rpc::messages::{
-    ClientMessage, LockMode, ProcessIdentity, RequestId, ServerMessage, SessionReport,
+    ClientMessage, ClientProcessMessage, LockMode, ProcessIdentity, RequestId, ServerMessage, SessionReport,
 };
 
 use super::State;
@@ -35,6 +35,10 @@ impl State {
         };
         let stream_number = self.advance_tick();
         let lease = self.environment.settings.lease;
+        if self.has_fenced_holdings() {
+            self.process.nonce.get_or_insert_with(|| self.environment.random.generate_u64());
+        }
+        self.process.has_unreported_rejoin = self.process.last_fence_record.is_some();
         self.send(ClientMessage::Open {
             client_id: self.session.client_id(),
             stream_number,
@@ -45,6 +49,7 @@ impl State {
             identity: ProcessIdentity {
                 previous_client_id: self.process.last_client_id,
                 max_version: self.environment.cluster_version.max_version(),
+                nonce: self.process.nonce,
             },
         });
 
@@ -56,6 +61,23 @@ impl State {
             self.send(ClientMessage::Close);
         }
         self.signals.state_changed.notify_waiters();
+    }
+
+    /// Whether the leader keeps what a fenced client holds until its `FinishRejoin`.
+    pub fn has_fenced_holdings(&self) -> bool {
+        self.environment.cluster_version.get_known_version() >= Version::FENCED_HOLDINGS
+    }
+
+    /// Call it before each lease renewal.
+    pub fn report_finished_rejoin(&mut self) {
+        if self.process.has_unreported_rejoin
+            && self.has_fenced_holdings()
+            && !self.process.replay_gate.is_closed()
+            && !self.inode_uses.has_unchecked_fenced_inodes()
+        {
+            self.process.has_unreported_rejoin = false;
+            self.send(ClientProcessMessage::FinishRejoin);
+        }
     }
 
     pub fn close_stream(&mut self) {
@@ -162,7 +184,11 @@ impl State {
                     reply.send(is_valid).ok();
                 }
             }
-
+            ServerMessage::OrphanPermitIssued((request_id, permit)) => {
+                if let Some(PendingRequest::OrphanPermit(reply)) = self.remove_request(request_id) {
+                    reply.send(permit).ok();
+                }
+            }
             ServerMessage::ShardMap(map) => self.set_shard_map(map),
             ServerMessage::CheckHost(host_id) => self.shards.ping_host(host_id),
             ServerMessage::Advisory(message) => self.apply_advisory_message(message),

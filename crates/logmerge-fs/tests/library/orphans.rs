@@ -80,7 +80,7 @@ async fn write_gets_the_space_of_a_dead_clients_orphan() {
 async fn sweep_that_started_before_a_fence_spares_the_open_files_of_the_fenced_client() {
     let (cluster, [sweeper, client, waiter]) = start_cluster().await;
     let lease = cluster.config().settings.lease;
-    // Each of these takes the sweep a round trip, and they precede the last orphan.
+    // These are more than a sweep handles at once, and they precede the last orphan.
     let mut earlier_files = Vec::new();
     for _ in 0..400 {
         earlier_files.push(client.create_unnamed(ROOT, 0o600).await.unwrap().0);
@@ -90,9 +90,10 @@ async fn sweep_that_started_before_a_fence_spares_the_open_files_of_the_fenced_c
     for earlier_file in earlier_files {
         pins.push(waiter.pin_inode(earlier_file.inode()).await.unwrap());
     }
-    client.write("held", "").await.unwrap();
     cluster.network().set_latency(lease / 400..=lease / 400);
     sleep(lease).await;
+    client.write("held", "").await.unwrap();
+    client.commit().await.unwrap();
     cluster.network().isolate_host("client-1");
     assert_eq!(get_errno(waiter.metadata("held").await.and(waiter.metadata("absent").await)), libc::ENOENT);
     sleep(lease * 5).await;
@@ -100,4 +101,73 @@ async fn sweep_that_started_before_a_fence_spares_the_open_files_of_the_fenced_c
     cluster.network().heal_partitions();
     assert_eq!(file.read_at(0, 1).await.unwrap(), [1].as_slice());
     assert_eq!(client.fence_count(), 1);
+}
+
+/// Cuts off `client`, which is `client-0`, and returns when a read by `waiter` has fenced it.
+async fn fence_first_client(cluster: &TestCluster, client: &FileSystem, waiter: &FileSystem) {
+    client.write("held", "").await.unwrap();
+    client.commit().await.unwrap();
+    cluster.network().isolate_host("client-0");
+    waiter.remove_file("held").await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn sweep_that_gets_its_lock_through_a_fence_spares_the_open_file() {
+    let (cluster, [client, waiter]) = start_cluster().await;
+    client.write("held", "").await.unwrap();
+    let file = create_orphan(&client, 1).await;
+    // The client has not reported the file open, so the next sweep waits for its lock.
+    cluster.network().isolate_host("client-0");
+    waiter.remove_file("held").await.unwrap();
+    sleep(cluster.config().settings.lease * 5).await;
+    cluster.network().heal_partitions();
+    assert_eq!(file.read_at(0, 1).await.unwrap(), [1].as_slice());
+    assert_eq!(client.fence_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn orphan_of_a_fenced_client_survives_a_failover_without_registered_clients() {
+    let (cluster, [client, waiter]) = start_cluster().await;
+    let file = create_orphan(&client, 1).await;
+    fence_first_client(&cluster, &client, &waiter).await;
+    waiter.close().await.unwrap();
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    let _sweeper = FileSystem::connect(cluster.create_client_transport(), Options::default()).await.unwrap();
+    sleep(cluster.config().settings.lease * 12).await;
+    cluster.network().heal_partitions();
+    assert_eq!(file.read_at(0, 1).await.unwrap(), [1].as_slice());
+    assert_eq!(client.fence_count(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn orphan_of_a_fenced_client_is_deleted_after_its_rejoin_and_close_or_after_18_leases() {
+    for has_rejoin in [false, true] {
+        let (cluster, [client, other]) = start_cluster().await;
+        let lease = cluster.config().settings.lease;
+        let file = create_orphan(&client, 1).await;
+        let pin = other.pin_inode(file.inode()).await.unwrap();
+        fence_first_client(&cluster, &client, &other).await;
+        drop(pin);
+        sleep(lease * if has_rejoin { 2 } else { 16 }).await;
+        other.get_attributes(file.inode()).await.unwrap();
+        if has_rejoin {
+            cluster.network().heal_partitions();
+            assert_eq!(file.read_at(0, 1).await.unwrap(), [1].as_slice());
+            drop(file);
+        }
+        sleep(lease * 2).await;
+        assert_empty(&cluster, &[&other]).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn fence_delays_the_deletion_of_no_orphan_that_its_client_has_not_locked() {
+    let (cluster, [client, remover, reader]) = start_cluster().await;
+    let file = create_orphan(&remover, 1).await;
+    let (inode, pin) = (file.inode(), reader.pin_inode(file.inode()).await.unwrap());
+    drop(file);
+    fence_first_client(&cluster, &client, &remover).await;
+    drop(pin);
+    sleep(cluster.config().settings.lease).await;
+    assert_eq!(get_errno(remover.get_attributes(inode).await), libc::ESTALE);
 }

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use logmerge_format::{
-    ClientId, FieldSince, HybridTime, InodeGroup, SegmentId, StoreId, TreeId, VariantSince,
+    ClientId, FieldSince, HybridTime, InodeGroup, InodeNumber, SegmentId, StoreId, TreeId, VariantSince,
 };
 use serde::{Deserialize, Serialize};
 
@@ -60,6 +60,31 @@ pub struct SweepPermit {
     pub fence_count: u64,
 }
 
+/// The most inodes of one `RequestOrphanPermit`.
+pub const MAX_PERMIT_INODES: usize = 1024;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct OrphanPermit {
+    /// For the requested inodes, except `protected_inodes`.
+    pub permit: SweepPermit,
+    /// Those that a fenced client may have open.
+    pub protected_inodes: Vec<InodeNumber>,
+}
+
+/// What the leader decides when a process returns after a fence.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RejoinDecision {
+    /// The [`FenceRecord`] that the client has received still holds.
+    #[default]
+    Replay,
+    /// Its uncommitted changes are given up.
+    NoReplay,
+    /// Like `NoReplay`, after a rollback that has kept the client's `last_position`.
+    Rollback,
+    /// Like `NoReplay`, and a rollback or a discard of lost metadata may have taken back committed ones.
+    LostCommits,
+}
+
 /// What a registration records of the client's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProcessIdentity {
@@ -67,6 +92,9 @@ pub struct ProcessIdentity {
     pub previous_client_id: Option<ClientId>,
     /// The newest version that the process supports.
     pub max_version: logmerge_format::Version,
+    /// Random, and the same in all registrations of the process. A repeated registration gets the id of the unanswered one.
+    #[serde(with = "FieldSince::<6>")]
+    pub nonce: Option<u64>,
 }
 
 /// What a client holds at the leader.
@@ -84,6 +112,7 @@ pub struct SessionReport {
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a message is encoded or handled at once")]
 pub enum ClientMessage {
     /// `client_id: None` registers a new client. `name` identifies the node to the operator.
     Open {
@@ -145,6 +174,16 @@ pub enum ClientMessage {
     Quota(ClientQuotaMessage),
     #[serde(with = "VariantSince::<5>")]
     AnswerCommitRequest(CommitAnswer),
+    #[serde(with = "VariantSince::<6>")]
+    Process(ClientProcessMessage),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum ClientProcessMessage {
+    /// Answered by `OrphanPermitIssued`.
+    RequestOrphanPermit { request_id: RequestId, inodes: Vec<InodeNumber> },
+    /// The replay has ended, and the shards know the client's open inodes. It is repeated on each stream, since it has no answer.
+    FinishRejoin,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -177,6 +216,9 @@ pub enum ServerMessage {
         position: WitnessRecord,
         /// The reclaimed locks that the client does not get back.
         lost_locks: Vec<AdvisoryLock>,
+        /// For the `fenced_client_id` of the report.
+        #[serde(with = "FieldSince::<6>")]
+        rejoin_decision: RejoinDecision,
     },
     /// The log lacks `last_position` and no rollback accounts for it, so the cluster was restored from a backup. The ids that
     /// the client knows may have been issued again, and it must not rejoin.
@@ -239,9 +281,12 @@ pub enum ServerMessage {
     /// each new stream. An answer also counts for the leader's earlier requests.
     #[serde(with = "VariantSince::<5>")]
     RequestCommit(u64),
+    #[serde(with = "VariantSince::<6>")]
+    OrphanPermitIssued((RequestId, OrphanPermit)),
 }
 
 impl_from_variant!(ClientMessage::Advisory(ClientAdvisoryMessage));
+impl_from_variant!(ClientMessage::Process(ClientProcessMessage));
 impl_from_variant!(ClientMessage::Quota(ClientQuotaMessage));
 impl_from_variant!(ServerMessage::Quota(ServerQuotaMessage));
 impl_from_variant!(ServerMessage::Advisory(ServerAdvisoryMessage));

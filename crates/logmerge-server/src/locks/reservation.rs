@@ -92,7 +92,7 @@ impl LockTable {
         self.remove_client(UNREPORTED_CLIENTS);
     }
 
-    /// The locks, marks and open inodes of each of `client_ids`. All streams are closed.
+    /// The locks, marks and open inodes of each of `client_ids`. While their streams are open, it can miss a concurrent grant.
     pub fn build_reports(&self, client_ids: &[ClientId]) -> BTreeMap<ClientId, ClientReport> {
         // A thread that saw an open stream may still be adding locks, also to partitions below those that it has locked.
         self.partitions.lock_each().for_each(drop);

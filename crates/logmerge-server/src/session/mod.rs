@@ -2,6 +2,7 @@
 
 mod admission;
 mod commit_barrier;
+mod fenced_holdings;
 mod intents;
 mod lease;
 mod quotas;
@@ -23,7 +24,7 @@ use std::time::{Duration, SystemTime};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use logmerge_format::{ClientId, StoreId};
+use logmerge_format::{ClientId, StoreId, Version};
 use logmerge_raft::{Leadership, NotLeader, StateReader};
 use logmerge_rpc::messages::{
     BlockingClient, ClientMessage, ClientRefusal, ClientRegistration, ContendedDirectory, CreditKind,
@@ -158,8 +159,9 @@ impl Context {
         &self,
         name: String,
         lease: Duration,
-        identity: ProcessIdentity,
+        mut identity: ProcessIdentity,
     ) -> Result<Output, NotLeader> {
+        identity.nonce.take_if(|_| self.leadership.version() < Version::FENCED_HOLDINGS);
         let _permit = self.registration_lock.read().await;
         let command = Command::RegisterProcess { name: name.clone(), lease, identity };
         let output = self.leadership.propose(command).await?;
@@ -278,9 +280,11 @@ impl Context {
             }
             let due_ids = self.run_tick(&merge_request);
             self.record_expired_clients(&due_ids);
-            for client_id in due_ids {
+            for client_id in &due_ids {
                 tracing::warn!(client_id = client_id.0, "fencing a client whose lease expired");
-                fences.push(self.fence_expired_client(client_id));
+            }
+            if !due_ids.is_empty() {
+                fences.push(self.fence_expired_clients(due_ids));
             }
         }
     }
@@ -308,6 +312,7 @@ impl SessionService {
         let (quota_sender, quota_events) = tokio::sync::mpsc::unbounded_channel();
         let registered_ids = registered.keys().copied().collect();
         let mut state = SoftState::new(&environment.settings, registered_ids, permit, quota_sender, now);
+        state.sweeps.has_holdings = leadership.version() >= Version::FENCED_HOLDINGS;
         state.set_lock_history(leadership.read(|state| state.lock_history.clone()));
         let context = Arc::new(Context {
             state: Mutex::new(state),
@@ -348,6 +353,7 @@ impl SessionService {
             futures::join!(
                 timer_context.run_timers(merge_request),
                 timer_context.maintain_lock_history(),
+                timer_context.expire_holdings(),
                 timer_context.serve_quota_events(quota_table, quota_events),
                 relay_policy.measure_rate(&environment.settings)
             );

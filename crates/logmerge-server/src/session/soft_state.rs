@@ -235,11 +235,12 @@ impl SoftState {
     }
 
     /// Makes `stream` the client's only stream, and replaces the client's state by `report`. Returns the locks that it
-    /// cannot reclaim.
+    /// cannot reclaim, which are all unless `may_reclaim`.
     pub fn open_stream(
         &mut self,
         StreamId { client_id, stream_number }: StreamId,
         report: SessionReport,
+        may_reclaim: bool,
         outgoing: mpsc::UnboundedSender<ServerMessage>,
     ) -> Result<Vec<AdvisoryLock>, StreamError> {
         let client = self.clients.get_mut(&client_id).ok_or(StreamError::Fenced)?;
@@ -260,7 +261,13 @@ impl SoftState {
         let lost_locks = if let Some(fenced_id) = report.fenced_client_id {
             self.sweeps.record_rejoin(fenced_id, self.advanced_at);
             let successor = Successor { client_id, stream_number };
-            self.advisory.reclaim_locks(fenced_id, successor, report.advisory_locks)
+            if may_reclaim {
+                self.advisory.reclaim_locks(fenced_id, successor, report.advisory_locks)
+            } else {
+                // An unanswered registration may have reclaimed them.
+                self.advisory.reclaim_locks(fenced_id, successor, Vec::new());
+                report.advisory_locks
+            }
         } else {
             self.advisory.replace_client(client_id, &report.advisory_locks);
             Vec::new()
@@ -468,9 +475,11 @@ impl SoftState {
             .chain(awaited_clients.keys())
             .filter_map(|id| self.clients.get(id))
             .any(is_silent);
-        if self.sweeps.is_paused(now) || awaits_silent_client {
+        let is_paused = self.sweeps.is_paused(now) || awaits_silent_client && !self.sweeps.has_holdings;
+        if is_paused || awaits_silent_client {
             self.admission.record_blocked_deletion(now);
-        } else if self.sweeps.is_due(now) && self.unreported_ids.is_empty() {
+        }
+        if !is_paused && self.sweeps.is_due(now) && self.unreported_ids.is_empty() {
             // A sweep would take the open files of an unreported client for closed, and wait for its locks.
             self.request_orphan_sweep(now);
         }

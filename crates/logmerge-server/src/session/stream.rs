@@ -5,9 +5,11 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use logmerge_format::ClientId;
+use logmerge_format::{ClientId, Version};
 use logmerge_raft::NotLeader;
-use logmerge_rpc::messages::{ClientIntentMessage, ClientMessage, CommitOutcome, ServerMessage};
+use logmerge_rpc::messages::{
+    ClientIntentMessage, ClientMessage, ClientProcessMessage, CommitOutcome, RejoinDecision, ServerMessage,
+};
 use logmerge_rpc::{StreamReceiver, StreamSender};
 use logmerge_state::{ClusterState, Command, IntentCommand, Output};
 use tokio::sync::mpsc;
@@ -125,6 +127,9 @@ impl<'a> Stream<'a> {
             .await?
             {
                 Output::Registered(client_id) => client_id,
+                Output::AlreadyRegistered(client_id) if context.get_lease(client_id).is_some() => client_id,
+                // The first registration has yet to add the lease, or a fence has removed it. The client tries again.
+                Output::AlreadyRegistered(_) => return Err(StreamError::NotRenewable),
                 output => return Err(convert_refusal(output)),
             },
         };
@@ -140,6 +145,10 @@ impl<'a> Stream<'a> {
                     .await
             }
         };
+        let rejoin_decision = match report.fenced_client_id {
+            Some(fenced_id) => context.decide_rejoin(fenced_id, last_position).await,
+            None => RejoinDecision::Replay,
+        };
         let lease = context.get_lease(client_id).ok_or(StreamError::Fenced)?;
         let is_renewed = {
             let mut lease = lease.lock();
@@ -150,7 +159,8 @@ impl<'a> Stream<'a> {
             lease.try_renew(context.get_time())
         };
         let (id, (sender, outgoing)) = (self.id, mpsc::unbounded_channel());
-        let lost_locks = context.update_state(|state| state.open_stream(id, report, sender))?;
+        let may_reclaim = rejoin_decision == RejoinDecision::Replay;
+        let lost_locks = context.update_state(|state| state.open_stream(id, report, may_reclaim, sender))?;
         if !is_renewed {
             return Err(StreamError::NotRenewable);
         }
@@ -158,12 +168,15 @@ impl<'a> Stream<'a> {
             self.sender.send(&message.into())?;
         }
         let leader_time = context.reference_clock.get_wall_time();
+        let has_decisions =
+            context.environment.cluster_version.get_known_version() >= Version::FENCED_HOLDINGS;
         self.sender.send(&ServerMessage::Opened {
             client_id,
             raft_index: context.cluster_state.applied_index(),
             leader_time,
             position,
             lost_locks,
+            rejoin_decision: if has_decisions { rejoin_decision } else { RejoinDecision::default() },
         })?;
         self.sender.send(&ServerMessage::ShardMap(context.shards.get_map()))?;
         Ok((lease, outgoing))
@@ -325,6 +338,13 @@ impl<'a> Stream<'a> {
                     let is_valid = context.state.lock().sweeps.permit() == permit;
                     Ok(ServerMessage::SweepPermitChecked { request_id, is_valid })
                 }));
+            }
+            ClientMessage::Process(ClientProcessMessage::RequestOrphanPermit { request_id, inodes }) => {
+                let permit = context.issue_orphan_permit(inodes).await;
+                self.sender.send(&ServerMessage::OrphanPermitIssued((request_id, permit)))?;
+            }
+            ClientMessage::Process(ClientProcessMessage::FinishRejoin) => {
+                context.finish_rejoin(client_id).await
             }
             ClientMessage::HostUnreachable(host_id) => {
                 // Other clients may not have detected the fault yet, and the next host may be unreachable too.

@@ -1,7 +1,8 @@
 //! When the leader asks for a sweep of the orphans.
 //!
-//! A fenced client's open files count as closed until it has rejoined. So sweeps pause for as long as it could have stayed silent
-//! without a fence. A sweep that is already running loses its [`SweepPermit`] before the fence is proposed.
+//! A fenced client's open files count as closed until it has rejoined. Its [holdings](super::fenced_holdings) protect them. Clients
+//! of an earlier cluster version do not ask for those, so sweeps then pause for as long as it could have stayed silent without a fence.
+//! A sweep that is already running loses its [`SweepPermit`] before the fence is proposed.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -23,6 +24,8 @@ pub(super) struct SweepSchedule {
     last_sweep_time: Duration,
     /// The end of the pause for each fenced client.
     pauses: BTreeMap<ClientId, Duration>,
+    /// The cluster version has holdings, so no sweep pauses.
+    pub has_holdings: bool,
 }
 
 impl SweepSchedule {
@@ -34,6 +37,7 @@ impl SweepSchedule {
             last_sweeper_id: ClientId::default(),
             last_sweep_time: now,
             pauses: BTreeMap::new(),
+            has_holdings: false,
         }
     }
 
@@ -46,8 +50,12 @@ impl SweepSchedule {
         self.permit
     }
 
-    pub fn record_fence(&mut self, client_id: ClientId, last_renewal_time: Duration) {
+    pub fn end_permits(&mut self) {
         self.permit.fence_count += 1;
+    }
+
+    pub fn record_fence(&mut self, client_id: ClientId, last_renewal_time: Duration) {
+        self.end_permits();
         self.pauses.insert(client_id, last_renewal_time + self.lease_duration * SILENT_LEASE_LIMIT);
     }
 
@@ -63,7 +71,9 @@ impl SweepSchedule {
 
     pub fn is_paused(&mut self, now: Duration) -> bool {
         self.pauses.retain(|_, end_time| now < *end_time);
-        !self.pauses.is_empty() && now < self.last_sweep_time + self.lease_duration * MAX_PAUSE_LEASES
+        !self.has_holdings
+            && !self.pauses.is_empty()
+            && now < self.last_sweep_time + self.lease_duration * MAX_PAUSE_LEASES
     }
 
     /// Ignores pauses.

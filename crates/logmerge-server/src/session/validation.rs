@@ -1,7 +1,8 @@
 //! Checks that a client's message is well formed, before it reaches the soft state.
 
 use logmerge_rpc::messages::{
-    AdvisoryLock, ClientAdvisoryMessage, ClientMessage, MAX_REPORTED_REFUSALS, Refusal,
+    AdvisoryLock, ClientAdvisoryMessage, ClientMessage, ClientProcessMessage, MAX_PERMIT_INODES,
+    MAX_REPORTED_REFUSALS, Refusal,
 };
 use logmerge_runtime::Settings;
 
@@ -44,6 +45,11 @@ pub(super) fn validate_message(message: &ClientMessage) -> Result<(), String> {
         ClientMessage::Advisory(ClientAdvisoryMessage::Advisory { lock, .. }) => check_advisory_lock(lock),
         ClientMessage::Advisory(ClientAdvisoryMessage::CancelLock { lock, retained, .. }) => {
             retained.iter().chain([lock]).try_for_each(check_advisory_lock)
+        }
+        ClientMessage::Process(ClientProcessMessage::RequestOrphanPermit { inodes, .. })
+            if inodes.len() > MAX_PERMIT_INODES =>
+        {
+            Err(format!("too many inodes for a permit (count={}, limit={MAX_PERMIT_INODES})", inodes.len()))
         }
         _ => Ok(()),
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
-use logmerge_format::{ClientId, KeyRange};
+use logmerge_format::{ClientId, KeyRange, VariantSince};
 use logmerge_rpc::messages::{ClientReport, ContendedDirectory, HostId, ShardId, ShardKeys, View};
 use logmerge_rpc::{RpcClient, Service};
 use logmerge_state::{IndexPage, PageRequest};
@@ -15,6 +15,7 @@ use tokio::sync::watch;
 use super::coordinator::ShardCoordinator;
 use super::item_handover::ItemHandover;
 use super::load::LoadReport;
+use super::openable_inodes::{OpenableInodes, OpenableInodesRequest};
 use crate::server::ServerContext;
 
 pub(super) const REPORTS_PER_LEASE: u32 = 50;
@@ -62,8 +63,18 @@ pub(super) enum LeaderRequest {
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum ControlRequest {
     Leader(LeaderRequest),
-    GetHandover { shard_id: ShardId, map_index: u64, client_ids: Vec<ClientId> },
-    GetCachedItems { shard_id: ShardId, map_index: u64, keys: ShardKeys },
+    GetHandover {
+        shard_id: ShardId,
+        map_index: u64,
+        client_ids: Vec<ClientId>,
+    },
+    GetCachedItems {
+        shard_id: ShardId,
+        map_index: u64,
+        keys: ShardKeys,
+    },
+    #[serde(with = "VariantSince::<6>")]
+    GetOpenableInodes(OpenableInodesRequest),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -77,6 +88,8 @@ pub(super) enum ControlResponse {
     View(View),
     IndexPage(IndexPage),
     CachedItems(ItemHandover),
+    #[serde(with = "VariantSince::<6>")]
+    OpenableInodes(OpenableInodes),
 }
 
 pub(super) type ControlClient = RpcClient<ControlRequest, ControlResponse>;

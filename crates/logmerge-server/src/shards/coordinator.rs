@@ -22,6 +22,7 @@ use tokio::sync::watch;
 use super::control::{ControlResponse, LeaderRequest, REPORTS_PER_LEASE, ShardReport, ViewRequest};
 use super::host::ShardHost;
 use super::load::LoadWindow;
+use super::openable_inodes::{OpenableInodes, fetch_openable_inodes};
 use super::planner::plan_shards;
 use crate::server::{Member, Roster};
 
@@ -229,6 +230,11 @@ impl ShardCoordinator {
             })
         };
         members.into_iter().filter_map(to_status).collect()
+    }
+
+    /// Call it when the leases of `client_ids` have expired, and before their fences.
+    pub async fn fetch_openable_inodes(&self, client_ids: &[ClientId]) -> OpenableInodes {
+        fetch_openable_inodes(&self.host, &self.get_map(), client_ids, self.settings().lease / 20).await
     }
 
     /// Call it when a fence has applied.

@@ -130,6 +130,13 @@ impl ShardHost {
                 let handover = stopped.and_then(|shard| shard.build_handover(client_ids));
                 handover.map_or(ControlResponse::Unavailable, ControlResponse::Handover)
             }
+            ControlRequest::GetOpenableInodes(request) => {
+                let Some(shard) = self.get_shard(request.shard_id) else {
+                    return ControlResponse::Unavailable;
+                };
+                let list_inodes = move || shard.list_openable_inodes(request.client_ids);
+                ControlResponse::OpenableInodes(self.environment().executor.run_blocking(list_inodes).await)
+            }
             ControlRequest::GetCachedItems { shard_id, map_index, keys } => {
                 let Some(shard) = self.find_stopped_shard(shard_id, map_index).await else {
                     return ControlResponse::Unavailable;

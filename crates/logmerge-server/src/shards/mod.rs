@@ -10,6 +10,7 @@ mod host;
 mod item_handover;
 mod load;
 mod metrics;
+mod openable_inodes;
 mod outcomes;
 mod planner;
 mod recovery;

@@ -20,6 +20,7 @@ use tokio::sync::{Notify, mpsc};
 use super::control::{Handover, ShardReport};
 use super::item_handover::ItemHandover;
 use super::load::LoadSampler;
+use super::openable_inodes::{OpenableInodes, list_openable_inodes};
 use super::validation::{MessageError, check_queue_length, check_request_count};
 use crate::locks::{InodeUserTable, LockRequest, LockStatus, LockStream, LockTable, UNREPORTED_CLIENTS};
 use crate::server::HostStateReader;
@@ -373,6 +374,17 @@ impl Shard {
             report.used_inodes = state.inode_users.list_client_uses(*client_id);
         }
         Some(Handover { raft_index: self.get_min_view_index(), reports })
+    }
+
+    /// For clients that can open no further inode.
+    pub fn list_openable_inodes(&self, mut client_ids: Vec<ClientId>) -> OpenableInodes {
+        let state = self.state.lock();
+        if !matches!(state.phase, Phase::Partial | Phase::Serving) {
+            return OpenableInodes::new();
+        }
+        client_ids.retain(|client_id| !state.unreported_ids.contains(client_id));
+        let reports = self.locks.build_reports(&client_ids).into_iter();
+        reports.map(|(client_id, report)| (client_id, list_openable_inodes(report))).collect()
     }
 
     /// The shard has stopped.

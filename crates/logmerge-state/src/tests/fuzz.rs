@@ -122,6 +122,7 @@ const STEPS: &[Step] = &[
         identity: logmerge_rpc::messages::ProcessIdentity {
             previous_client_id: Some(CLIENT),
             max_version: logmerge_format::Version::LATEST,
+            nonce: None,
         },
     },
     |_| Command::RemoveProcess(CLIENT),

@@ -7,6 +7,7 @@ mod fuzz;
 mod intents;
 mod ledger_model;
 mod placement;
+mod processes;
 mod snapshots;
 mod usage;
 

@@ -56,6 +56,7 @@ impl Writer {
             identity: logmerge_rpc::messages::ProcessIdentity {
                 previous_client_id: None,
                 max_version: logmerge_format::Version::LATEST,
+                nonce: None,
             },
             client_id: None,
             stream_number: 1,
