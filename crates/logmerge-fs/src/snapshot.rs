@@ -37,6 +37,11 @@ impl SnapshotCache {
         Ok(self.0.refresh_map().await?)
     }
 
+    /// Follows the servers and the stores when they move or are restored. Run it beside the reads of a long-lived cache.
+    pub async fn follow_cluster(self) -> std::convert::Infallible {
+        self.0.follow_cluster().await
+    }
+
     /// `root` is the root of a snapshot, as the leader lists it.
     pub fn open_snapshot(&self, root: Option<NodeRef>) -> Snapshot {
         Snapshot { tree: TreeReader::new(self.0.clone(), root) }

@@ -13,6 +13,23 @@ const REPORTS_PER_LEASE: u32 = 2;
 const POLLS_PER_LEASE: u32 = 20;
 
 impl ServerClient {
+    fn record_addresses(&self, server_addresses: &[String]) {
+        for (server_index, address) in server_addresses.iter().enumerate() {
+            self.transport().record_published_address(server_index, address, false);
+        }
+    }
+
+    /// Learns the servers' addresses, for a process that sends no reports.
+    pub async fn refresh_addresses(&self) -> Result<(), crate::RpcError> {
+        if self.transport().environment().cluster_version.get_known_version() >= Version::PUBLISHED_ADDRESSES
+            && let ServerResponse::ServerAddresses(addresses) =
+                self.call(ServerRequest::GetServerAddresses(())).await?
+        {
+            self.record_addresses(&addresses);
+        }
+        Ok(())
+    }
+
     /// Reports as the node that `get_node` returns, which is `None` while it is not registered. `worker_name` is empty unless
     /// the node is a worker.
     pub async fn repeat_reports(
@@ -42,9 +59,7 @@ impl ServerClient {
             };
             match self.call(ServerRequest::ReportNode(report)).await {
                 Ok(ServerResponse::NodeAccepted { server_addresses }) => {
-                    for (server_index, address) in server_addresses.iter().enumerate() {
-                        self.transport().record_published_address(server_index, address, false);
-                    }
+                    self.record_addresses(&server_addresses)
                 }
                 result => tracing::warn!(?result, "report to the leader failed"),
             }

@@ -33,6 +33,7 @@ pub(crate) fn compute_scan_readahead(item_count: usize) -> usize {
 /// The connections to the stores, and at most `block_cache_size` of blocks and decoded nodes.
 pub struct TreeCache {
     environment: Environment,
+    servers: ServerClient,
     blocks: BlockClient,
     data: Arc<DataCache>,
     nodes: NodeReader,
@@ -43,17 +44,32 @@ impl TreeCache {
     /// Connects on first use.
     pub fn new(transport: Transport) -> Self {
         let environment = transport.environment().clone();
-        let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport));
+        let servers = ServerClient::new(transport.clone());
+        let blocks = BlockClient::new(transport, servers.clone());
         let cache_bytes = environment.settings.block_cache_size.as_u64() as usize;
         let (data, readahead) = DataCache::new(blocks.clone(), cache_bytes / 8 * 5);
         let nodes = NodeReader::with_cache(data.clone(), cache_bytes / 8 * 3);
         let _readahead_task = AbortOnDropHandle::new(tokio::spawn(readahead));
-        Self { environment, blocks, data, nodes, _readahead_task }
+        Self { environment, servers, blocks, data, nodes, _readahead_task }
     }
 
     /// Fetches the stores' addresses, so that reads need no leader until blocks move.
     pub async fn refresh_map(&self) -> Result<(), ClientError> {
         Ok(self.blocks.refresh_map().await.map(drop)?)
+    }
+
+    /// Keeps the placement and the servers' addresses as current as a session and its reports do.
+    pub async fn follow_cluster(&self) -> std::convert::Infallible {
+        loop {
+            let refresh = async {
+                self.blocks.replace_map().await?;
+                self.servers.refresh_addresses().await
+            };
+            if let Err(error) = refresh.await {
+                tracing::warn!(%error, "refresh the addresses of the nodes failed");
+            }
+            tokio::time::sleep(self.environment.settings.lease / 2).await;
+        }
     }
 }
 

@@ -5,7 +5,6 @@ use std::ffi::OsStr;
 use std::io;
 use std::os::unix::ffi::OsStringExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Instant;
 
 use fuser::*;
@@ -16,7 +15,7 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio_util::sync::CancellationToken;
 
-use super::tree::{DirectoryStream, ListedEntry, SnapshotTree, UNLIMITED_TTL};
+use super::tree::{ListedEntry, SnapshotTree, UNLIMITED_TTL};
 use crate::linux::process::ThreadStatus;
 use crate::mount_process::{PROCESS_XATTR_NAME, describe_own_process};
 use crate::requests::ErrorReply;
@@ -35,22 +34,13 @@ struct PendingRequest {
 pub struct SnapshotHandler {
     tree: Arc<SnapshotTree>,
     threads: RequestThreads,
-    streams: Mutex<HashMap<u64, Arc<tokio::sync::Mutex<DirectoryStream>>>>,
-    next_handle: AtomicU64,
     pending_requests: Arc<Mutex<HashMap<RequestId, PendingRequest>>>,
     runtime: Handle,
 }
 
 impl SnapshotHandler {
     pub fn new(tree: Arc<SnapshotTree>, threads: RequestThreads) -> Self {
-        Self {
-            tree,
-            threads,
-            streams: Mutex::default(),
-            next_handle: AtomicU64::new(0),
-            pending_requests: Arc::default(),
-            runtime: Handle::current(),
-        }
+        Self { tree, threads, pending_requests: Arc::default(), runtime: Handle::current() }
     }
 
     /// Runs `read` on this thread until it waits, and then as a task. Answers with `send` or with the error.
@@ -199,29 +189,27 @@ impl Filesystem for SnapshotHandler {
     }
 
     fn opendir(&self, _: &Request, _: INodeNo, _: OpenFlags, reply: ReplyOpen) {
-        reply.opened(FileHandle(self.next_handle.fetch_add(1, Ordering::Relaxed)), FopenFlags::empty());
+        reply.opened(FileHandle(0), FopenFlags::empty());
     }
 
     fn readdirplus(
         &self,
         request: &Request,
         node_id: INodeNo,
-        handle: FileHandle,
+        _: FileHandle,
         offset: u64,
         reply: ReplyDirectoryPlus,
     ) {
-        let (stream, capacity_bytes) =
-            (self.streams.lock().entry(handle.0).or_default().clone(), reply.remaining_capacity());
+        let capacity_bytes = reply.remaining_capacity();
         self.respond(request, reply, send_entries, |tree| async move {
             match node_id {
                 INodeNo::ROOT => Ok(tree.list_root(offset).await),
-                _ => tree.list_directory(node_id, &mut *stream.lock().await, offset, capacity_bytes).await,
+                _ => tree.list_directory(node_id, offset, capacity_bytes).await,
             }
         });
     }
 
-    fn releasedir(&self, _: &Request, _: INodeNo, handle: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
-        self.streams.lock().remove(&handle.0);
+    fn releasedir(&self, _: &Request, _: INodeNo, _: FileHandle, _: OpenFlags, reply: ReplyEmpty) {
         reply.ok();
     }
 

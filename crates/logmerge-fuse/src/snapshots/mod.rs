@@ -6,6 +6,7 @@
 mod catalog;
 mod handlers;
 mod nodes;
+mod positions;
 mod tree;
 
 use std::io;

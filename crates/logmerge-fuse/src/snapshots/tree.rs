@@ -5,18 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use fuser::{FileAttr, INodeNo};
-use futures::future::{join_all, try_join_all};
-use logmerge_fs::{Attributes, DirectoryEntry, Error, FileType, InodeNumber, Result, Snapshot, Timestamp};
+use futures::future::join_all;
+use logmerge_fs::{Attributes, Error, FileType, InodeNumber, Result, Timestamp};
 
 use super::catalog::{Catalog, OpenSnapshot};
 use super::nodes::NodeTable;
-use crate::linux::convert::to_fuse_attributes;
+use super::positions::PositionTable;
+use crate::linux::convert::{to_fuse_attributes, to_fuse_file_type};
 
 /// Nothing changes within a snapshot.
 pub const UNLIMITED_TTL: Duration = Duration::from_secs(365 * 86_400);
 const DOT_ENTRY_COUNT: u64 = 2;
-/// Names that a directory stream reads at once.
-const STREAM_BATCH_COUNT: usize = 1024;
 /// The size of `fuse_direntplus`, which is followed by the name, padded to 8 bytes.
 const ENTRY_HEADER_BYTES: usize = 152;
 
@@ -27,38 +26,10 @@ pub struct ListedEntry {
     pub next_offset: u64,
 }
 
-/// The last batch of a directory. The directory never changes, so an entry's index is its position in every stream.
-#[derive(Default)]
-pub struct DirectoryStream {
-    first_index: u64,
-    entries: Vec<DirectoryEntry>,
-    is_complete: bool,
-}
-
-impl DirectoryStream {
-    /// Returns the entries of one batch from `index` on. An empty result is the end.
-    async fn read_entries(
-        &mut self,
-        reader: &Snapshot,
-        directory: InodeNumber,
-        index: u64,
-    ) -> Result<&[DirectoryEntry]> {
-        if index < self.first_index {
-            *self = Self::default();
-        }
-        while !self.is_complete && index >= self.first_index + self.entries.len() as u64 {
-            let after_name = self.entries.last().map(|entry| &*entry.name);
-            let entries = reader.list_entries(directory, after_name, STREAM_BATCH_COUNT).await?;
-            let first_index = self.first_index + self.entries.len() as u64;
-            *self = Self { first_index, is_complete: entries.len() < STREAM_BATCH_COUNT, entries };
-        }
-        Ok(self.entries.get((index - self.first_index) as usize..).unwrap_or_default())
-    }
-}
-
 pub struct SnapshotTree {
     pub catalog: Catalog,
     pub nodes: NodeTable,
+    positions: PositionTable,
     root_attributes: FileAttr,
 }
 
@@ -78,7 +49,7 @@ impl SnapshotTree {
             mtime: mount_time,
             ctime: mount_time,
         });
-        Self { catalog, nodes, root_attributes }
+        Self { catalog, nodes, positions: PositionTable::default(), root_attributes }
     }
 
     /// Runs `read` on the snapshot and the inode of `node_id`. Fails with `ESTALE` once that snapshot is known to be deleted.
@@ -144,15 +115,22 @@ impl SnapshotTree {
         }))
     }
 
+    /// An inode that is missing or has lost its block must not hide the other entries. The TTL leaves the error to its lookup.
+    fn describe_unreadable_node(&self, ino: INodeNo, file_type: FileType) -> (FileAttr, Duration) {
+        (
+            FileAttr { ino, kind: to_fuse_file_type(file_type), perm: 0, ..self.root_attributes },
+            Duration::ZERO,
+        )
+    }
+
     /// An offset of the root follows from a snapshot's id, so that it stays valid when others are deleted.
     pub async fn list_root(&self, offset: u64) -> Vec<ListedEntry> {
         let (snapshots, name_ttl) = self.catalog.list_snapshots(offset.saturating_sub(DOT_ENTRY_COUNT)).await;
         let list_snapshot = async |snapshot: &Arc<OpenSnapshot>| {
             let ino = self.nodes.get_node_id(snapshot, InodeNumber::ROOT);
-            // A snapshot that has lost a block must not hide the others. Its lookup reports the error.
             let (attributes, ttl) = match self.get_attributes(ino).await {
                 Ok(attributes) => (attributes, name_ttl),
-                Err(_) => (FileAttr { ino, perm: 0, ..self.root_attributes }, Duration::ZERO),
+                Err(_) => self.describe_unreadable_node(ino, FileType::Directory),
             };
             let (name, next_offset) =
                 (snapshot.listed.name.clone().into(), DOT_ENTRY_COUNT + snapshot.listed.id + 1);
@@ -167,7 +145,6 @@ impl SnapshotTree {
     pub async fn list_directory(
         &self,
         node_id: INodeNo,
-        stream: &mut DirectoryStream,
         offset: u64,
         capacity_bytes: usize,
     ) -> Result<Vec<ListedEntry>> {
@@ -182,24 +159,27 @@ impl SnapshotTree {
             }
             let (index, mut reply_bytes) = (offset.saturating_sub(DOT_ENTRY_COUNT), 0);
             let mut reads = Vec::new();
-            for entry in stream.read_entries(&snapshot.reader, directory, index).await? {
+            let limit = capacity_bytes / ENTRY_HEADER_BYTES;
+            for entry in
+                self.positions.read_entries((&snapshot.reader, directory, node_id), index, limit).await?
+            {
                 reply_bytes += ENTRY_HEADER_BYTES + entry.name.len().next_multiple_of(8);
                 if reply_bytes > capacity_bytes {
                     break;
                 }
                 let next_offset = DOT_ENTRY_COUNT + index + reads.len() as u64 + 1;
                 reads.push(async move {
-                    let attributes = snapshot.reader.get_attributes(entry.inode).await?;
-                    let attributes = self.convert_attributes(snapshot, &attributes);
-                    Ok::<_, Error>(ListedEntry {
-                        name: entry.name.clone(),
-                        attributes,
-                        ttl: UNLIMITED_TTL,
-                        next_offset,
-                    })
+                    let (attributes, ttl) = match snapshot.reader.get_attributes(entry.inode).await {
+                        Ok(attributes) => (self.convert_attributes(snapshot, &attributes), UNLIMITED_TTL),
+                        Err(_) => self.describe_unreadable_node(
+                            self.nodes.get_node_id(snapshot, entry.inode),
+                            entry.file_type,
+                        ),
+                    };
+                    ListedEntry { name: entry.name, attributes, ttl, next_offset }
                 });
             }
-            listed_entries.extend(try_join_all(reads).await?);
+            listed_entries.extend(join_all(reads).await);
             Ok(listed_entries)
         })
         .await

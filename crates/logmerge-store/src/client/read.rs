@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use async_trait::async_trait;
@@ -10,6 +11,8 @@ use futures::future::{join_all, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryFutureExt};
 use logmerge_format::{BlockError, BlockReader, BlockRef, DataBlock, Version};
+use logmerge_rpc::RpcError;
+use logmerge_rpc::messages::{ServerRequest, ServerResponse};
 use tokio::time::{Instant, timeout};
 
 use super::connection::{SLOW_RESPONSE_DIVISOR, StoreConnection};
@@ -106,6 +109,18 @@ async fn read_from_replica(
 }
 
 impl BlockClient {
+    /// Fetches the cluster map for a client without a session, which does not learn of a restore. So the epoch may fall.
+    /// The cached map stays in use while no leader answers.
+    pub async fn replace_map(&self) -> Result<(), RpcError> {
+        if let ServerResponse::ClusterMap { map, min_capacity_bytes } =
+            self.0.server_client.call(ServerRequest::GetClusterMap).await?
+        {
+            self.0.is_placement_outdated.fetch_or(!map.groups.is_empty(), Ordering::SeqCst);
+            self.install_map(map, min_capacity_bytes);
+        }
+        Ok(())
+    }
+
     fn get_replica_seed(&self, block: BlockRef) -> u64 {
         self.0.replica_seed.wrapping_add((block.id.block_index / REPLICA_STRIPE_BLOCKS).into())
     }

@@ -60,6 +60,7 @@ pub async fn serve_snapshots(
         }
     };
     admin.run_with_leader(locate_stores, |error| tracing::warn!(%error, "waiting for a leader")).await?;
+    tokio::spawn(cache.clone().follow_cluster());
     let termination = watch_termination()?;
     let source = LeaderSource { transport: transport.clone(), admin, cache: cache.clone() };
     let mount = logmerge_fuse::mount_snapshots(
