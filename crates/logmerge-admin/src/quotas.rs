@@ -1,7 +1,7 @@
 //! The requests of `logmerge quota`.
 
 use anyhow::{bail, ensure};
-use logmerge_format::{QuotaId, Version};
+use logmerge_format::{ProjectId, QuotaId, Version};
 use logmerge_rpc::messages::{LimitChange, QuotaRequest, QuotaStatus, ServerRequest, ServerResponse};
 
 use crate::{AdminClient, POLL_INTERVAL};
@@ -39,7 +39,7 @@ impl AdminClient {
 
     /// Whether the usage is being counted, as after an upgrade or after metadata has been discarded.
     pub async fn is_recounting(&self) -> anyhow::Result<bool> {
-        Ok(self.get_quota(QuotaId::User(0)).await?.is_recounting)
+        Ok(self.get_quota(QuotaId::Project(ProjectId::default())).await?.is_recounting)
     }
 
     pub async fn wait_for_usage(&self) -> anyhow::Result<()> {
@@ -51,7 +51,12 @@ impl AdminClient {
 
     /// Returns when every client enforces the new limit.
     pub async fn change_limit(&self, id: QuotaId, change: LimitChange) -> anyhow::Result<()> {
-        self.call_leader(ServerRequest::Quota(QuotaRequest::ChangeLimit { id, change })).await.map(drop)
+        self.call_leader(ServerRequest::Quota(QuotaRequest::ChangeLimit { id, change })).await?;
+        // An owner that did not fit in the usage table is counted only once it has a limit.
+        while self.get_quota(id).await?.is_recounting && !self.is_recounting().await? {
+            tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        Ok(())
     }
 
     async fn request_quotas(&self, request: QuotaRequest) -> anyhow::Result<Vec<QuotaStatus>> {

@@ -40,6 +40,10 @@ impl Version {
     pub const SCAN_BARRIER: Self = Self(6);
     /// What a fenced client's process keeps is replicated, and the leader decides at its return whether it may replay.
     pub const FENCED_HOLDINGS: Self = Self(6);
+    /// The usage table has every owner with a limit, also after it has overflowed.
+    pub const LIMITED_OWNERS: Self = Self(6);
+    /// The list of snapshots tells which ones have lost blocks.
+    pub const SNAPSHOT_DAMAGE: Self = Self(6);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(6);
 

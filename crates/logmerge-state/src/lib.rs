@@ -330,6 +330,7 @@ impl StateMachine for ClusterState {
         if has_uncounted_inodes {
             self.reset_usage();
         }
+        self.add_limited_owners(false);
         tracing::info!(%version, raft_index = self.applied_index, "raised the cluster version");
     }
 

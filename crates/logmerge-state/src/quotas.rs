@@ -70,7 +70,10 @@ impl ClusterState {
             {
                 return Err(format!("no such project (project_id={})", project_id.0));
             }
-            QuotaCommand::ChangeLimit { id, change } => self.quotas.change_limit(id, change),
+            QuotaCommand::ChangeLimit { id, change } => {
+                self.quotas.change_limit(id, change);
+                self.add_limited_owner(id, false);
+            }
             QuotaCommand::SetCredits(credits) => credits
                 .into_iter()
                 .for_each(|(id, client_id, credit)| self.quotas.set_credit(id, client_id, credit)),

@@ -6,11 +6,13 @@
 //! Inodes change without deltas before version 5, and when tree nodes are discarded. The table then keeps adding deltas, so it
 //! is off by a constant. A **recount** measures that constant on one held view, and adds it. Each event that changes
 //! the constant starts a new **epoch**, and a correction applies only in the epoch of its view.
+//!
+//! A table that has overflowed still takes each owner with a limit. Such an owner is **uncounted** until a recount of those alone.
 
 use std::collections::BTreeMap;
 
-use imbl::OrdMap;
-use logmerge_format::{InodeNumber, ProjectId, QuotaId, Usage, UsageDeltas, Version};
+use imbl::{OrdMap, OrdSet};
+use logmerge_format::{FieldSince, InodeNumber, ProjectId, QuotaId, Usage, UsageDeltas, Version};
 use logmerge_rpc::messages::Project;
 use serde::{Deserialize, Serialize};
 
@@ -26,7 +28,7 @@ const MAX_PROJECT_COUNT: usize = ProjectId::MAX.0 as usize / 2;
 pub struct UsageTotals {
     owners: OrdMap<QuotaId, Usage>,
     projects: OrdMap<QuotaId, Usage>,
-    /// An owner did not fit. From then on none is added or removed, and the usage of an absent one is unknown.
+    /// An owner did not fit. From then on none is removed, only those with a limit are added, and the usage of an absent one is unknown.
     has_overflowed: bool,
 }
 
@@ -109,6 +111,9 @@ pub(crate) struct UsageTable {
     projects: OrdMap<ProjectId, Project>,
     project_ids: OrdMap<InodeNumber, ProjectId>,
     last_project_id: ProjectId,
+    /// Their totals have only the deltas since their addition.
+    #[serde(with = "FieldSince::<6>")]
+    uncounted_owners: OrdSet<QuotaId>,
 }
 
 impl UsageTable {
@@ -124,7 +129,9 @@ impl UsageTable {
             return;
         }
         let totals = &mut self.totals;
+        deltas.iter().for_each(|(id, _)| _ = self.uncounted_owners.remove(id));
         if is_partial {
+            self.uncounted_owners.clear();
             let known = deltas.iter().filter(|(id, _)| !matches!(id, QuotaId::Project(_)));
             let known = known.filter_map(|&(id, _)| Some((id, totals.get_usage(id)?)));
             totals.owners = known.take(MAX_OWNER_COUNT).collect();
@@ -164,7 +171,47 @@ impl ClusterState {
     pub fn get_usage(&self, id: QuotaId) -> Option<Usage> {
         match id {
             QuotaId::Project(project_id) if !self.get_project(project_id)?.is_assigned => None,
+            _ if self.usage.uncounted_owners.contains(&id) => None,
             _ => self.get_usage_totals()?.get_usage(id),
+        }
+    }
+
+    /// The owners whose entries in [`Self::get_usage_totals`] are not their usage.
+    pub fn uncounted_owners(&self) -> &OrdSet<QuotaId> {
+        &self.usage.uncounted_owners
+    }
+
+    /// Returns the totals to which a recount adds the inodes. If only some owners are uncounted, they take no others.
+    pub fn create_recount_totals(&self) -> UsageTotals {
+        if !self.is_usage_exact() {
+            return UsageTotals::default();
+        }
+        let owners = self.usage.uncounted_owners.iter().map(|id| (*id, Usage::ZERO)).collect();
+        UsageTotals { owners, projects: OrdMap::new(), has_overflowed: true }
+    }
+
+    /// Adds `id` to the table if it has a limit and did not fit. `is_unused` says that the table has missed none of its deltas.
+    pub(crate) fn add_limited_owner(&mut self, id: QuotaId, is_unused: bool) {
+        if self.version >= Version::LIMITED_OWNERS
+            && self.usage.totals.get_usage(id).is_none()
+            && self.quotas.by_id().contains_key(&id)
+        {
+            self.usage.totals.owners.insert(id, Usage::ZERO);
+            self.usage.uncounted_owners.extend((!is_unused).then_some(id));
+        }
+    }
+
+    pub(crate) fn add_limited_owners(&mut self, is_unused: bool) {
+        self.quotas.by_id().clone().keys().for_each(|id| self.add_limited_owner(*id, is_unused));
+    }
+
+    fn add_usage_delta(&mut self, id: QuotaId, delta: Usage) {
+        let had_overflowed = self.usage.totals.has_overflowed;
+        self.usage.totals.add_delta(id, delta);
+        if !had_overflowed && self.usage.totals.has_overflowed {
+            self.add_limited_owners(true);
+            // The owner that did not fit may have a limit.
+            self.usage.totals.add_delta(id, delta);
         }
     }
 
@@ -193,7 +240,7 @@ impl ClusterState {
         let deltas: BTreeMap<QuotaId, Usage> = (counted.iter().chain(table.iter()))
             .filter_map(|(id, _)| Some((id, counted.get_usage(id)? - table.get_usage(id)?)))
             .collect();
-        let is_partial = counted.has_overflowed;
+        let is_partial = counted.has_overflowed && self.usage.needs_recount;
         UsageCorrection { epoch: self.usage.epoch, deltas: deltas.into_iter().collect(), is_partial }
     }
 
@@ -206,7 +253,7 @@ impl ClusterState {
     pub(crate) fn add_usage_deltas(&mut self, deltas: Option<&UsageDeltas>) {
         match deltas {
             Some(deltas) if self.version >= Version::USAGE => {
-                deltas.iter().for_each(|(id, delta)| self.usage.totals.add_delta(id, delta))
+                deltas.iter().for_each(|(id, delta)| self.add_usage_delta(id, delta))
             }
             _ => self.reset_usage(),
         }
@@ -216,6 +263,7 @@ impl ClusterState {
     pub(crate) fn reset_usage(&mut self) {
         if self.version >= Version::USAGE {
             self.usage.totals = UsageTotals::default();
+            self.usage.uncounted_owners.clear();
             self.usage.needs_recount = true;
             self.usage.epoch += 1;
         }
@@ -225,7 +273,10 @@ impl ClusterState {
         let table = &mut self.usage;
         match command {
             UsageCommand::Reset => self.reset_usage(),
-            UsageCommand::Correct(correction) => table.apply_correction(correction),
+            UsageCommand::Correct(correction) => {
+                table.apply_correction(correction);
+                self.add_limited_owners(false);
+            }
             UsageCommand::AddProject(directory) => table.add_project(directory)?,
             UsageCommand::SetProjectAssigned(project_id, is_assigned) => {
                 let project = table.projects.get_mut(&project_id);

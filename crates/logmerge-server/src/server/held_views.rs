@@ -77,7 +77,10 @@ impl HeldViews {
                 main_root: view.state.main_root,
                 log_roots: view.state.get_log_trees().map(|(tree_id, tree)| (tree_id, tree.root)).collect(),
                 usage: view.state.get_usage_totals().map(|totals| HeldViewUsage {
-                    entries: totals.iter().collect(),
+                    entries: totals
+                        .iter()
+                        .filter(|(id, _)| !view.state.uncounted_owners().contains(id))
+                        .collect(),
                     has_overflowed: totals.has_overflowed(),
                 }),
                 snapshots: view.state.list_snapshots(),

@@ -18,7 +18,7 @@ pub(super) fn get_quota_status(state: &ClusterState, id: QuotaId) -> QuotaStatus
         id,
         directory: project.map(|project| project.directory),
         used: state.get_usage(id).map(QuotaAmount::from),
-        is_recounting: !state.is_usage_exact(),
+        is_recounting: !state.is_usage_exact() || state.uncounted_owners().contains(&id),
         limit: state.quotas.get_limit(id),
     }
 }

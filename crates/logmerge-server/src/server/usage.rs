@@ -19,7 +19,7 @@ const OVERFLOW_POLL_LEASES: u32 = 6;
 
 /// Until the fence that ends a discard, clients can commit deltas that are relative to discarded items.
 fn is_recount_due(state: &ClusterState) -> bool {
-    !state.is_usage_exact() && !state.needs_discard_fence
+    (!state.is_usage_exact() || !state.uncounted_owners().is_empty()) && !state.needs_discard_fence
 }
 
 impl Leader {

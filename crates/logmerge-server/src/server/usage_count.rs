@@ -73,7 +73,7 @@ pub(super) async fn count_usage(
         generation_nonce,
         roots: state.get_log_trees().map(|(_, tree)| tree.root).chain(state.main_root).collect(),
         uncounted_ranges: Mutex::default(),
-        totals: Mutex::default(),
+        totals: Mutex::new(state.create_recount_totals()),
     });
     let ranges = count.create_reader().split_key_space(state.main_root, RANGE_COUNT).await;
     *count.uncounted_ranges.lock() = ranges;

@@ -87,3 +87,55 @@ fn project_id_is_reused_only_without_a_project_and_without_inodes() {
     state.add_usage_deltas(Some(&orphan));
     assert_eq!(add_project(&mut state, 11), ProjectId(3));
 }
+
+fn set_limit(state: &mut ClusterState, uid: u32) {
+    let change = logmerge_rpc::messages::LimitChange { bytes: None, inodes: Some(100) };
+    state.apply_quota_command(QuotaCommand::ChangeLimit { id: QuotaId::User(uid), change }).unwrap();
+}
+
+/// Like `count_users`, with the totals that the leader starts from.
+fn recount_users(state: &ClusterState, uids: Range<u32>) -> UsageCommand {
+    let mut totals = state.create_recount_totals();
+    uids.for_each(|uid| totals.add_delta(QuotaId::User(uid), FILE));
+    UsageCommand::Correct(state.compute_usage_correction(&totals))
+}
+
+#[test]
+fn owner_with_a_limit_is_counted_after_an_overflow() {
+    let uids @ [overflowing_uid, early_uid, late_uid, last_uid] =
+        [0, 1, 2, 3].map(|index| OWNER_COUNT + index);
+    let list_usages =
+        |state: &ClusterState| uids.map(|uid| state.get_usage(QuotaId::User(uid)).map(|usage| usage.inodes));
+    let mut state = create_state();
+    state.raise_version(Version::LIMITED_OWNERS);
+    [overflowing_uid, early_uid].into_iter().for_each(|uid| set_limit(&mut state, uid));
+    charge_users(&mut state, 0..last_uid + 1, FILE);
+    assert_eq!(list_usages(&state), [Some(1), Some(1), None, None]);
+
+    set_limit(&mut state, late_uid);
+    let correction = recount_users(&state, 0..last_uid + 1);
+    set_limit(&mut state, last_uid);
+    charge_users(&mut state, late_uid..late_uid + 1, FILE);
+    assert_eq!(list_usages(&copy_through_checkpoint(&state)), [Some(1), Some(1), None, None]);
+    state.apply_usage_command(correction).unwrap();
+    assert_eq!(list_usages(&state), [Some(1), Some(1), Some(2), None]);
+    assert_eq!(state.get_usage(QuotaId::User(0)), Some(FILE));
+
+    state.reset_usage();
+    for expected in [[None; 4], [Some(1); 4]] {
+        state.apply_usage_command(recount_users(&state, 0..last_uid + 1)).unwrap();
+        assert_eq!(list_usages(&state), expected);
+    }
+    assert!(state.uncounted_owners().is_empty());
+}
+
+#[test]
+fn upgrade_adds_the_limited_owners_that_did_not_fit() {
+    let mut state = create_state();
+    set_limit(&mut state, OWNER_COUNT);
+    charge_users(&mut state, 0..OWNER_COUNT + 1, FILE);
+    assert!(state.uncounted_owners().is_empty());
+    state.raise_version(Version::LIMITED_OWNERS);
+    state.apply_usage_command(recount_users(&state, 0..OWNER_COUNT + 1)).unwrap();
+    assert_eq!(state.get_usage(QuotaId::User(OWNER_COUNT)), Some(FILE));
+}
