@@ -163,6 +163,28 @@ impl Retention {
         (first_id <= last_id).then_some(SnapshotRange { last_id, first_id })
     }
 
+    /// Returns the snapshots that have one of the live blocks `block_indexes`. The ranges may overlap.
+    pub fn list_holders(
+        &self,
+        kind: SegmentKind,
+        segment_id: SegmentId,
+        mut block_indexes: RoaringBitmap,
+    ) -> Vec<SnapshotRange> {
+        let mut ranges = Vec::new();
+        for (range, blocks) in self.segments.get(&segment_id).into_iter().flat_map(|segment| &segment.entries)
+        {
+            ranges.extend((!blocks.indexes.is_disjoint(&block_indexes)).then_some(*range));
+            block_indexes -= &blocks.indexes;
+        }
+        // Later blocks are in fewer snapshots.
+        ranges.extend(
+            block_indexes
+                .min()
+                .and_then(|block_index| self.find_snapshots(kind, BlockId { segment_id, block_index })),
+        );
+        ranges
+    }
+
     /// Records that `blocks` are no longer current. They are retained if snapshots have them.
     pub fn record_free(
         &mut self,

@@ -6,8 +6,9 @@
 use std::sync::Arc;
 
 use imbl::OrdMap;
-use logmerge_format::{BlockRef, HybridTime, SnapshotId, VariantSince, Version};
+use logmerge_format::{BlockRef, HybridTime, SegmentId, SnapshotId, VariantSince, Version};
 use logmerge_rpc::messages::{MissingClient, SnapshotInfo, SnapshotSchedule, SnapshotTree};
+use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
 use crate::{ClusterState, EVENT_TARGET, format_node};
@@ -123,6 +124,7 @@ impl ClusterState {
                 missing_clients: spec.missing_clients.clone(),
                 missing_client_count: spec.missing_client_count,
                 lacks_discarded_metadata: *lacks_discarded_metadata,
+                has_lost_blocks: false,
             };
         let mut snapshots = Vec::from_iter(self.snapshots.by_id.iter().map(describe_snapshot));
         // The difference of each snapshot's `retained_bytes` from its predecessor's.
@@ -142,6 +144,24 @@ impl ClusterState {
             snapshot.retained_bytes = retained_bytes as u64;
         }
         snapshots
+    }
+
+    /// Returns the snapshots that have one of the blocks `block_indexes` of a segment.
+    pub fn list_snapshots_with_blocks(
+        &self,
+        segment_id: SegmentId,
+        block_indexes: &RoaringBitmap,
+    ) -> Vec<SnapshotId> {
+        let Some((kind, segment)) =
+            self.ledger.iterate_published_segments(segment_id.0..segment_id.0 + 1).next()
+        else {
+            return Vec::new();
+        };
+        let ranges =
+            self.ledger.retention.list_holders(kind, segment_id, segment.live_blocks & block_indexes);
+        let snapshots =
+            ranges.into_iter().flat_map(|range| self.snapshots.by_id.range(range.first_id..=range.last_id));
+        snapshots.map(|(id, _)| *id).collect()
     }
 
     /// Returns the part of the used bytes that only snapshots have.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::{BlockRef, ClientId, HybridTime, NodeRef, SnapshotId, VariantSince};
+use logmerge_format::{BlockRef, ClientId, FieldSince, HybridTime, NodeRef, SnapshotId, VariantSince};
 use serde::{Deserialize, Serialize};
 
 pub const MAX_SNAPSHOT_COUNT: usize = 1024;
@@ -84,6 +84,9 @@ pub struct SnapshotInfo {
     pub missing_client_count: u64,
     /// A lost tree node with some of its items was discarded while it was pending.
     pub lacks_discarded_metadata: bool,
+    /// No store has one of its blocks intact. Only the answer to `List` tells this.
+    #[serde(with = "FieldSince::<6>")]
+    pub has_lost_blocks: bool,
 }
 
 /// One snapshot in each `interval`, counted from 1970, of which the newest `keep_count` intact ones are kept.

@@ -19,6 +19,7 @@ mod requests;
 mod roster;
 mod shard_server;
 mod slow_leader;
+mod snapshot_damage;
 mod snapshots;
 mod status;
 mod store_probe;

@@ -3,7 +3,7 @@
 //! A creation can outlast a request, so one task runs the creations in turn. The next leader starts an unfinished one again when its
 //! request is repeated. Everything else that is due follows from the replicated state.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use logmerge_format::{HybridTime, SnapshotId, Version};
@@ -44,6 +44,8 @@ pub(super) struct SnapshotJobs {
     snapshot_deleted: Notify,
     /// By schedule name.
     schedule_errors: Mutex<BTreeMap<String, String>>,
+    /// Those that have lost blocks.
+    pub damaged_ids: Mutex<BTreeSet<SnapshotId>>,
     failures: Counter,
     creation_seconds: DurationHistogram,
 }
@@ -55,6 +57,7 @@ impl SnapshotJobs {
             schedules_changed: Notify::new(),
             snapshot_deleted: Notify::new(),
             schedule_errors: Mutex::default(),
+            damaged_ids: Mutex::default(),
             failures: metrics.register_metric("snapshot_failures", "Snapshots that could not be created"),
             creation_seconds: metrics.register_histogram(
                 "snapshot_creation_seconds",
@@ -182,8 +185,12 @@ impl Leader {
             schedule: state.schedule,
             last_error: self.snapshot_jobs.schedule_errors.lock().get(name).cloned(),
         });
+        let mut snapshots = state.list_snapshots();
+        for snapshot in &mut snapshots {
+            snapshot.has_lost_blocks = self.snapshot_jobs.damaged_ids.lock().contains(&snapshot.id);
+        }
         SnapshotList {
-            snapshots: state.list_snapshots(),
+            snapshots,
             schedules: schedules.collect(),
             retained_bytes: state.get_retained_bytes(),
             reserved_bytes: compute_snapshot_reserve(state),
@@ -242,9 +249,15 @@ impl Leader {
         Ok(())
     }
 
-    /// Runs until the term ends. Without snapshots and schedules it has no timer.
+    /// Runs until the term ends.
     pub(super) async fn maintain_snapshots(&self) -> Result<(), NotLeader> {
-        futures::try_join!(self.run_creations(), self.run_schedules(), self.reclaim_blocks()).map(drop)
+        futures::try_join!(
+            self.run_creations(),
+            self.run_schedules(),
+            self.reclaim_blocks(),
+            self.track_damaged_snapshots()
+        )
+        .map(drop)
     }
 
     async fn run_creations(&self) -> Result<(), NotLeader> {

@@ -304,6 +304,29 @@ async fn lost_data_block_damages_exactly_the_snapshots_that_have_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn list_marks_exactly_the_snapshots_that_have_a_lost_block() {
+    let fixture = Fixture::start(3).await;
+    for (name, version) in [("second", 2), ("third", 3)] {
+        fixture.write_files([7], version).await;
+        fixture.create_snapshot(name).await;
+    }
+    // The first block is retained, and the second is current.
+    for (version, expected_names) in [(2, &["second"][..]), (3, &["second", "third"])] {
+        fixture.corrupt_replicas(&create_contents(7, version));
+        assert_eq!(list_damaged_names(&fixture.run_check().await), expected_names);
+        let lost_count = u64::from(version) - 1;
+        fixture
+            .cluster
+            .wait_for_status(|status| status.stores.iter().all(|store| store.lost_blocks == lost_count))
+            .await;
+        sleep(Duration::from_secs(3)).await;
+        let snapshots = fixture.admin.list_snapshots().await.unwrap().snapshots;
+        let damaged = snapshots.iter().filter(|snapshot| snapshot.has_lost_blocks);
+        assert_eq!(Vec::from_iter(damaged.map(|snapshot| &*snapshot.name)), expected_names);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn node_that_only_a_snapshot_has_is_not_discarded() {
     let fixture = Fixture::start(3).await;
     let root = fixture.cluster.get_leader_state().await.main_root.unwrap();

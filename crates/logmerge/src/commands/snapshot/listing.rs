@@ -12,7 +12,7 @@ pub struct SnapshotRow {
     name: String,
     /// RFC 3339, in UTC.
     creation_time: String,
-    /// `pending` until it can be read, and then `ready`, or `damaged` if it lacks discarded metadata.
+    /// `pending` until it can be read, and then `ready`, or `damaged` if it lacks discarded metadata or has lost blocks.
     state: &'static str,
     schedule: Option<String>,
     retained_bytes: u64,
@@ -30,7 +30,9 @@ impl SnapshotRow {
             creation_time: humantime::format_rfc3339_seconds(creation_time).to_string(),
             state: match snapshot.tree {
                 SnapshotTree::Pending => "pending",
-                SnapshotTree::Merged(_) if snapshot.lacks_discarded_metadata => "damaged",
+                SnapshotTree::Merged(_) if snapshot.lacks_discarded_metadata || snapshot.has_lost_blocks => {
+                    "damaged"
+                }
                 SnapshotTree::Merged(_) => "ready",
             },
             schedule: snapshot.schedule_name.clone(),
