@@ -150,15 +150,15 @@ impl CachedFile {
         loop {
             let reply =
                 self.wait_for(|state| state.size.unapplied_reply().filter(|_| state.change_count == 0)).await;
-            // On Linux 7.3, an extending write drops that page before it raises the size.
-            let may_wait_for_last_page = {
+            // Some kernels drop the pages of a direct write before they raise the size.
+            let may_wait_for_page = {
                 let state = self.lock_state();
-                state.has_reachable_pages
-                    && state.size.previous_bytes().is_some()
+                reply.effect == ReplyEffect::Extension
+                    && state.has_reachable_pages
                     && !state.has_buffered_write
             };
             let progress = match reply.effect {
-                ReplyEffect::Creation | ReplyEffect::Extension if !may_wait_for_last_page => {
+                ReplyEffect::Creation | ReplyEffect::Extension if !may_wait_for_page => {
                     Progress::AppliedReply
                 }
                 _ => Progress::AppliedResize,

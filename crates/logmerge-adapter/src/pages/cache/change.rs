@@ -12,7 +12,7 @@ use super::extensions::SizeRaise;
 use super::grace_period::wait_for_own_threads;
 use super::pages::{WHOLE_FILE, get_page_bytes, round_to_pages};
 use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
-use super::state::{Access, FileState};
+use super::state::{Access, FileState, TruncatedAppend};
 use super::table::CachedFile;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -370,6 +370,8 @@ impl FileChange {
         let effect =
             ReplyEffect::DisplacedExtension { was_unbounded: is_unbounded_offset(kernel_bytes.start) };
         self.record_reply(&mut state, effect, kernel_bytes.end);
+        state.truncated_append = (true_bytes < kernel_bytes.end)
+            .then(|| TruncatedAppend { pages: round_to_pages(kernel_bytes), is_blocked: false });
         if has_position && !is_exact {
             file.schedule_assignment(self.thread_id);
         }

@@ -227,6 +227,7 @@ impl CacheHandle {
                 request = Box::pin(self.admit_without_size(&read.access)) => (request?, false),
                 // This unlocks the pages, and the kernel repeats a failed readahead.
                 () = self.wait_for_deadlock(&read.access) => return Err(Error::from_errno(libc::ETIMEDOUT)),
+                () = self.yield_to_truncated_append(&read.access) => return Err(Error::from_errno(libc::EAGAIN)),
             };
             file.finish_size_raise().await;
             let mut state = file.lock_state();
@@ -270,6 +271,25 @@ impl CacheHandle {
         kernel.check_not_closing()?;
         let size_bytes = kernel.file_system.get_attributes(self.file.inode).await?.size_bytes;
         Ok(matches!(access, Access::Read { range, .. } if range.end <= size_bytes).then_some(request))
+    }
+
+    /// Returns if the READ of `access` is a readahead that must fail, to unlock the pages of a
+    /// [`TruncatedAppend`](super::state::TruncatedAppend).
+    async fn yield_to_truncated_append(&self, access: &Access) {
+        let Access::Read { range, .. } = access else { unreachable!("access={access:?}") };
+        loop {
+            self.file
+                .wait_until(|state| {
+                    state.find_truncated_append(range).is_some_and(|append| !append.is_blocked)
+                })
+                .await;
+            if self.try_fail_readahead(range.clone()) {
+                return;
+            }
+            self.file.update_state(|state| {
+                state.find_truncated_append(range).map(|append| append.is_blocked = true)
+            });
+        }
     }
 
     /// Time without a lease does not count, since every change then waits.

@@ -129,24 +129,31 @@ impl CachedFile {
             return Ok(true);
         }
         let wait_for_blocked_caller = async {
-            let displaced = ReplyEffect::DisplacedExtension { was_unbounded: false };
-            let Some(reply) = reply.filter(|reply| is_locked && reply.effect == displaced) else {
-                return pending().await;
-            };
-            sleep(DISPLACED_APPEND_TIMEOUT).await;
-            // A caller that only lacks CPU time would raise the restored size to the end of its append.
-            self.kernel()
-                .port
-                .wait_for_progress(reply.thread_id, Progress::AppliedReply, POLL_INTERVAL, &|| true)
-                .await
+            let Some(reply) = reply.filter(|_| is_locked) else { return pending().await };
+            match reply.effect {
+                // If its caller can wait for a page, the lock has been held since that write, so the true size includes it.
+                ReplyEffect::Extension => {}
+                ReplyEffect::DisplacedExtension { was_unbounded: false } => {
+                    self.wait_until(|state| {
+                        state.truncated_append.as_ref().is_none_or(|append| append.is_blocked)
+                    })
+                    .await;
+                    sleep(DISPLACED_APPEND_TIMEOUT).await;
+                }
+                _ => return pending().await,
+            }
+            // A caller that only lacks CPU time would raise the restored size to the end of its write.
+            let port = &self.kernel().port;
+            port.wait_for_progress(reply.thread_id, Progress::AppliedReply, POLL_INTERVAL, &|| true).await;
+            reply.effect == ReplyEffect::Extension
         };
-        let is_confirmed = tokio::select! {
+        let is_size_final = tokio::select! {
             biased;
             is_confirmed = self.wait_for_callers(|state| state.size.unapplied_reply().is_none()) => is_confirmed,
-            () = wait_for_blocked_caller => false,
+            is_size_final = wait_for_blocked_caller => is_size_final,
         };
         let result = self.run_restoring_threads(is_locked, caller_id).await;
-        if !is_confirmed {
+        if !is_size_final {
             // That caller may yet change the size.
             self.release_in_background();
         }

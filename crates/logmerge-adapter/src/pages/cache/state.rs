@@ -107,6 +107,14 @@ pub struct ShortReads {
     pub needs_grace_period: bool,
 }
 
+/// An append whose offset is the size before another node's truncation. Its reply raises the kernel's size past the true one, so
+/// that must precede the restoration. On Linux 6.18 its caller first waits for the pages at that offset.
+pub struct TruncatedAppend {
+    pub pages: Range<u64>,
+    /// Whether a READ that cannot fail has locked one of them.
+    pub is_blocked: bool,
+}
+
 #[derive(Default)]
 pub struct FileState {
     pub size: SizeState,
@@ -147,6 +155,8 @@ pub struct FileState {
     pub may_continue_write: bool,
     pub split_writes: SplitWrites,
     pub short_reads: ShortReads,
+    /// Set by each displaced append.
+    pub truncated_append: Option<TruncatedAppend>,
     /// The thread that sent the last direct WRITE, and the number of that request.
     pub last_writer: (u32, u64),
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
@@ -277,9 +287,11 @@ impl FileState {
         !(self.has_buffered_write || self.may_continue_write)
             && self.size.unapplied_reply().is_none_or(|reply| match reply.effect {
                 ReplyEffect::Assignment | ReplyEffect::Creation => false,
-                // Another node must not see a size before this one's kernel has it. An unbounded size includes it, unless
-                // the caller is waiting for a page and raises the size after the next restoration.
-                _ => !(is_downgrade || self.has_reachable_pages) || self.size.previous_bytes().is_none(),
+                // The caller may wait for a page, and raise the size to the end of its write after the next restoration. The READ of
+                // that page may need the exclusive lock.
+                _ if self.has_reachable_pages => false,
+                // Another node must not see a size before this one's kernel has it. An unbounded size includes it.
+                _ => !is_downgrade || self.size.previous_bytes().is_none(),
             })
     }
 
@@ -392,6 +404,16 @@ impl FileState {
         let is_allocating =
             self.is_resizing && self.change_count == 0 && self.size.get_known_bytes().is_none();
         is_allocating && self.has_lock(LockMode::Shared) || self.find_blocked_pass(access).is_some()
+    }
+
+    /// Returns the last append if it is truncated, and its caller may be waiting for a page of `range`.
+    pub fn find_truncated_append(&mut self, range: &Range<u64>) -> Option<&mut TruncatedAppend> {
+        let effect = self.size.unapplied_reply()?.effect;
+        self.truncated_append.as_mut().filter(|TruncatedAppend { pages, .. }| {
+            effect == ReplyEffect::DisplacedExtension { was_unbounded: false }
+                && pages.start < range.end
+                && range.start < pages.end
+        })
     }
 
     /// The number of the pass that may close a wait cycle after an outage: the READ of `access` waits for a restoration, that for

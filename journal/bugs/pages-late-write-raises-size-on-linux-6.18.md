@@ -1,0 +1,19 @@
+# On Linux 6.18, a write raised the size after another node's truncation
+
+Found by two existing scenarios, which are its tests: `pages/write_reads_as_zeros_after_truncation` and `pages/delayed_append_exposes_zeros`. Both had passed on Linux 7.3. On 6.18.44, release 0.5.0 failed the first in 3 of 3 runs.
+
+**How it showed.** After every call had returned, `sendfile` gave 200 or 4,086 zeros after the 10 bytes that the truncation had kept.
+
+**Cause.** The results fit a kernel that drops the pages of every direct write before it raises `i_size` to the write's end. Its source was not read; that of 7.3.11 raises first. The [earlier fix](pages-write_reads_as_zeros_after_truncation.md)
+assumed that order only for an extension, so an overwrite's wait for a page counted as the end of its call. The order was: the write's reply, the release, the remote truncation, the restoration, the READ's reply, and then the raise.
+
+**Fix.**
+
+- If pages are reachable, a release waits until the last write's reply is applied, and a wait for a page is no proof. READs are admitted meanwhile, and a restoration for them does not wait for such a writer.
+- An append at the size before a truncation cannot be ordered that way. A readahead that has locked its page now fails, and the kernel then reads only the page that it needs.
+
+**A failed attempt.** At first only a full release waited, and the scenario still failed. A trace showed a downgrade before it. The READ then needed the exclusive lock, which a running release refuses, and the cycle ended with the timeout of 1.25 s.
+
+**What remains.** If that append's page is the one that a `splice` or page fault needs, its READ cannot fail. It is answered after 50 ms as before, and the size can be too large until the release that follows (read, not run).
+
+**Cost.** One probe of the writer at a release. With the scenario's load and a load average of 140, a test build made 857 and 845 rounds in 15 s, and the release build of 0.5.0 made 989 and 1,028.
