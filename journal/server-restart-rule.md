@@ -66,3 +66,19 @@ In general the disks must exceed half of the servers, rounded up, so clusters of
 In `scripts/measure-faults`, the first `fsync` returned 6.6 and 7.1 s after the servers were killed. Before, none did within 90 s.
 
 The five-server model is coarser than the three-server one: a formation is one step, and the only fault is a restart of all servers with one old disk.
+
+## Half-failed servers
+
+A tester (a model) stopped four good servers with a fifth that answered probes, and had a hung disk or reached only two of them. The five-server model had let any four form a generation, so it could not see who decides what.
+It now has a mode in which each server acts on the answers that it gets. Without either rule below it finds the tester's hang, in 7 and 8 steps.
+
+| Failure | Rejected | Chosen |
+|---|---|---|
+| Hung disk | Exiting: all servers share some stalls | No probe is answered or sent while a write is a lease old |
+| Too few links | A field that says whether the server can coordinate: after a restart no server knows the cluster's version yet, so it could not be sent | The blocked server leaves out those that are not waiting or have more recent logs, after 5.4 s and 5.4 s more for each |
+| | Refusing probes while it has too few answers: servers that start one by one would hide from each other | |
+
+Safety never depended on why a server is left out, only on the spare disk. The new mode has 7,345 states with a hung disk, and 35,000 to 53,000 for each of five partitions.
+
+Its first run did not end. A joining server that cannot reach one voter concludes that there is no quorum, and takes a new id, again and again. The real one waits 5.4 s first, in which the leader admits it, so the model now assumes that.
+A server that needs longer to copy a checkpoint of an idle cluster can still start over until the partition ends. The others serve meanwhile.

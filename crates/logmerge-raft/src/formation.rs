@@ -32,13 +32,15 @@ pub(crate) struct FormationPlanner<'a, S: StateMachine> {
     needs_upgrade: bool,
     /// Set while a confirmed rollback waits for the clients' leases to expire.
     rollback_time: Option<Instant>,
+    /// The last round without its blocking servers, and since when it has been the same.
+    unblocked_round: Option<(ProbeRound, Instant)>,
     next_warning_time: Instant,
 }
 
 impl<'a, S: StateMachine> FormationPlanner<'a, S> {
     pub fn new(shared: &'a Shared<S>, id: RaftId, log: &'a LogSummary, needs_upgrade: bool) -> Self {
         let next_warning_time = Instant::now() + shared.peers.timeouts.election * 2;
-        Self { shared, id, log, needs_upgrade, rollback_time: None, next_warning_time }
+        Self { shared, id, log, needs_upgrade, rollback_time: None, unblocked_round: None, next_warning_time }
     }
 
     /// Returns the formation that this incarnation is to coordinate now, if any.
@@ -49,6 +51,8 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
                 return None;
             }
         }
+        let unblocked_round = self.omit_blocking_servers(round);
+        let round = unblocked_round.as_ref().unwrap_or(round);
         let has_enough_servers = round.reports.len() == round.server_count
             || shared.recovery.get_request().is_some()
             || (!self.needs_upgrade && round.has_spare_disk(&self.log.voter_sets, |id| id.server_index));
@@ -116,6 +120,21 @@ impl<'a, S: StateMachine> FormationPlanner<'a, S> {
             }
         }
         Some(approved)
+    }
+
+    /// Returns `round` without the servers that have blocked a formation for longer than any of them waits for another.
+    fn omit_blocking_servers(&mut self, round: &ProbeRound) -> Option<ProbeRound> {
+        let previous = self.unblocked_round.take();
+        let unblocked = round.omit_blocking_servers(self.id).filter(|unblocked| {
+            self.shared.recovery.get_request().is_none()
+                && unblocked.has_spare_disk(&self.log.voter_sets, |id| id.server_index)
+        })?;
+        let start_time =
+            previous.filter(|(earlier, _)| *earlier == unblocked).map_or_else(Instant::now, |(_, time)| time);
+        // The server that omits the fewest goes first.
+        let delay_count = 1 + (round.reports.len() - unblocked.reports.len()) as u32;
+        self.unblocked_round = Some((unblocked.clone(), start_time));
+        (start_time.elapsed() >= self.shared.peers.timeouts.spare_server * delay_count).then_some(unblocked)
     }
 
     fn is_warning_due(&mut self) -> bool {

@@ -63,6 +63,7 @@ pub(crate) struct Incarnation<S: StateMachine> {
     pub id: RaftId,
     pub tasks: Arc<TaskScope>,
     shared: Arc<Shared<S>>,
+    directory: DataDirectory,
     /// The answer to probes while the incarnation is waiting.
     initial_report: Report,
     initial_log: LogSummary,
@@ -96,6 +97,7 @@ impl<S: StateMachine> Incarnation<S> {
             id,
             tasks: TaskScope::new(random.clone()),
             shared: shared.clone(),
+            directory: storage.checkpoints.directory.clone(),
             initial_report: Report {
                 id,
                 generation,
@@ -110,7 +112,6 @@ impl<S: StateMachine> Incarnation<S> {
             new_peer: Notify::new(),
             known_senders: Mutex::default(),
         });
-        let directory = storage.checkpoints.directory.clone();
         shared.set_incarnation(incarnation.clone());
         let reason = tokio::select! {
             biased;
@@ -130,7 +131,7 @@ impl<S: StateMachine> Incarnation<S> {
                 tracing::warn!(
                     "discarding a data directory whose history the other servers and the stores do not share"
                 );
-                directory.run_blocking(|directory| directory.modify(discard_files)).await
+                incarnation.directory.run_blocking(|directory| directory.modify(discard_files)).await
             }
             StopReason::RolledBack => Err(io::Error::other(format!(
                 "the data directory has commits that `logmerge recover` rolled back. To join the cluster, move its files \
@@ -145,7 +146,7 @@ impl<S: StateMachine> Incarnation<S> {
         storage: Storage<S>,
         activation_receiver: oneshot::Receiver<ActivationRequest>,
     ) -> io::Result<()> {
-        let damaged_directory = storage.damage.is_some().then(|| storage.checkpoints.directory.clone());
+        let is_damaged = storage.damage.is_some();
         let node = tokio::select! {
             biased;
             Ok((activation, log_nonce, confirmation)) = activation_receiver => {
@@ -168,7 +169,7 @@ impl<S: StateMachine> Incarnation<S> {
                 node.raft.trigger().elect(false).await.map_err(io::Error::other)?;
                 node
             }
-            () = self.wait_until_readable(damaged_directory) => return Ok(()),
+            () = self.wait_until_readable(), if is_damaged => return Ok(()),
         };
         tokio::select! {
             biased;
@@ -176,14 +177,13 @@ impl<S: StateMachine> Incarnation<S> {
             never = leader::run_terms(&self.shared, &node.raft) => match never {},
             never = leader::monitor_commit_progress(&self.shared, &node) => match never {},
             never = self.compact_log(&node) => match never {},
-            never = self.remove_discarded_files(&node) => match never {},
+            never = self.remove_discarded_files() => match never {},
             () = self.monitor_servers(&node) => Ok(()),
         }
     }
 
-    /// Returns once `damaged_directory` is intact, or has more entries than this incarnation has reported.
-    async fn wait_until_readable(&self, damaged_directory: Option<DataDirectory>) {
-        let Some(directory) = damaged_directory else { return std::future::pending().await };
+    /// Returns once the damaged directory is intact, or has more entries than this incarnation has reported.
+    async fn wait_until_readable(&self) {
         let (identity, environment) = (self.shared.identity, self.shared.peers.transport.environment());
         let (log_size_bytes, max_version) =
             (environment.settings.raft_log_size.as_u64(), environment.cluster_version.max_version());
@@ -194,14 +194,14 @@ impl<S: StateMachine> Incarnation<S> {
         };
         loop {
             sleep(self.shared.peers.timeouts.election).await;
-            if directory.run_blocking(is_readable).await {
+            if self.directory.run_blocking(is_readable).await {
                 return tracing::info!("the data directory is readable again; taking a new Raft id");
             }
         }
     }
 
     /// Bounds the space of discarded files, once this server has applied an entry of a verified generation that makes it a voter.
-    async fn remove_discarded_files(&self, node: &RaftNode<S>) -> std::convert::Infallible {
+    async fn remove_discarded_files(&self) -> std::convert::Infallible {
         let has_verified_log = || {
             let applied = self.shared.applied.read();
             !applied.generations.needs_verification
@@ -211,7 +211,7 @@ impl<S: StateMachine> Incarnation<S> {
             sleep(self.shared.peers.timeouts.election).await;
         }
         let remove_files = |directory: DataDirectory| directory.modify(remove_earlier_discarded_files);
-        if let Err(error) = node.checkpoints.directory.run_blocking(remove_files).await {
+        if let Err(error) = self.directory.run_blocking(remove_files).await {
             tracing::warn!(%error, "remove earlier discarded files failed");
         }
         std::future::pending().await
@@ -257,10 +257,31 @@ impl<S: StateMachine> Incarnation<S> {
         }
     }
 
+    fn is_disk_hung(&self) -> bool {
+        self.directory.get_write_duration() > self.shared.peers.timeouts.disk_write
+    }
+
+    /// Sends no probe meanwhile, which would make the other servers count this one as up.
+    async fn wait_for_hung_disk(&self, node: &RaftNode<S>) {
+        tracing::error!(
+            "a write to the data directory has not returned; this server counts as down until it does"
+        );
+        while self.is_disk_hung() {
+            if let Some(leadership) = self.shared.get_leadership() {
+                self.probe_servers(&mut self.shared.create_connections()).await;
+                leader::step_down_if_followers_commit(&leadership, node);
+            }
+            sleep(self.shared.peers.timeouts.poll_interval).await;
+        }
+        tracing::info!("the write to the data directory has returned");
+    }
+
     /// Fails if this server is to count as down.
     pub fn answer_probe(&self, sender: RaftId) -> Result<Report, &'static str> {
         if self.awaits_witnesses.load(Ordering::Relaxed) {
             return Err("the server's data directory is damaged, and too few stores answer");
+        } else if self.is_disk_hung() {
+            return Err("a write to the server's data directory has not returned");
         }
         // A known sender that `probe_servers` has found replaced runs at an address that is no longer configured.
         let is_new = self.record_sender(sender);
@@ -362,6 +383,9 @@ impl<S: StateMachine> Incarnation<S> {
         let mut connections = self.shared.create_connections();
         let mut previous_round = None;
         loop {
+            if self.is_disk_hung() {
+                self.wait_for_hung_disk(node).await;
+            }
             let round = self.probe_servers(&mut connections).await;
             // The answers of one round are from different moments; two equal rounds show one state.
             let requires_restart = round.requires_restart(node.generation);
@@ -419,6 +443,7 @@ async fn enter_generation<S: StateMachine>(
     has_diverged: bool,
 ) -> io::Result<Storage<S>> {
     let directory = storage.checkpoints.directory.clone();
+    let _write_guard = directory.start_write();
     directory.run_blocking(move |_| storage.enter_generation(activation, has_diverged)).await
 }
 

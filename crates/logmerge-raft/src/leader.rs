@@ -95,6 +95,17 @@ pub(crate) async fn monitor_commit_progress<S: StateMachine>(
     }
 }
 
+/// For a leader whose disk hangs: it takes no checkpoint, so its log grows. It stays if the followers' disks may hang too, since
+/// no election would then finish.
+pub(crate) fn step_down_if_followers_commit<S: StateMachine>(leadership: &Leadership<S>, node: &RaftNode<S>) {
+    let metrics = node.raft.metrics().borrow_watched().clone();
+    let has_follower_commit = metrics.last_applied.index() > get_matched_index(&metrics, metrics.id);
+    if has_follower_commit && leadership.select_successor().is_some() {
+        tracing::warn!("stepping down: the data directory hangs");
+        leadership.step_down();
+    }
+}
+
 /// Whether a follower has received an uncommitted entry and not stored it. Another leader would wait for that too.
 async fn is_waiting_for_follower_disks<S: StateMachine>(shared: &Shared<S>, node: &RaftNode<S>) -> bool {
     let Some(incarnation) = shared.get_incarnation() else { return false };

@@ -66,7 +66,7 @@ impl RecoveryState {
 
     /// Returns whether the servers that are missing from `round`, the latest one, are to be left out of a formation.
     pub fn should_omit_servers(&self, round: &ProbeRound, delay: Duration) -> bool {
-        let can_omit = !round.can_elect_leader() && round.has_spare_disk(&[], |id| id.server_index);
+        let can_omit = round.can_omit_servers(|id| id.server_index);
         let mut start_time = self.spare_disk_time.lock();
         *start_time = can_omit.then(|| start_time.unwrap_or_else(Instant::now));
         start_time.is_some_and(|time| time.elapsed() >= delay)

@@ -28,6 +28,9 @@
 //! administrator can have more servers left out. They stay in the membership under ids that nobody has, so that a commit
 //! still needs a majority of all servers, unless only a minority remains.
 //!
+//! Which servers are left out does not matter for safety. So a server whose disk hangs stops answering. And one that answers
+//! but [blocks](ProbeRound::omit_blocking_servers) a formation for long, as when it reaches too few others, is left out too.
+//!
 //! A formation without a majority of the disks, or whose log lacks an entry that a store remembers, is a *rollback*. It
 //! may lose committed entries, and so needs the administrator's confirmation. Its coordinator first waits until every
 //! client's lease has expired, since its log may not list every client. It skips generations, so that no server that
@@ -59,6 +62,12 @@ pub struct Report<Id: Ord, Position> {
     pub phase: Phase<Id>,
     /// The disk is of an earlier format version, whose servers may have diverged, and this server was the last to serve.
     pub has_served_state: bool,
+}
+
+impl<Id: Ord + Copy, Position: Copy> Report<Id, Position> {
+    fn get_recency(&self) -> (Option<Position>, bool, Id) {
+        (self.last_entry, self.has_served_state, self.id)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -106,7 +115,16 @@ impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
     /// Returns `None` if every disk is empty.
     pub fn find_most_recent(&self) -> Option<&Report<Id, Position>> {
         let reports = self.reports.iter().filter(|report| report.last_entry.is_some());
-        reports.max_by_key(|report| (report.last_entry, report.has_served_state, report.id))
+        reports.max_by_key(|report| report.get_recency())
+    }
+
+    /// Returns this round without the servers that keep the waiting incarnation `own_id` from coordinating: those that are not
+    /// waiting, and those with more recent logs. The rest may form a generation only with a spare disk.
+    pub fn omit_blocking_servers(&self, own_id: Id) -> Option<Self> {
+        let own_recency = self.reports.iter().find(|report| report.id == own_id)?.get_recency();
+        let mut round = self.clone();
+        round.reports.retain(|report| report.phase == Phase::Waiting && report.get_recency() <= own_recency);
+        (round.reports.len() < self.reports.len() && !self.can_elect_leader()).then_some(round)
     }
 
     /// Returns the servers that have a log, and have entered the generation of the most recent one.
@@ -148,6 +166,11 @@ impl<Id: Ord + Copy, Position: LogPosition> ProbeRound<Id, Position> {
         meets_quorums_twice(disks.len(), self.server_count)
             && (self.get_log_generation() == Some(0)
                 || voter_sets.iter().all(|voters| meets_quorums_twice(count_disks(voters), voters.len())))
+    }
+
+    /// Whether the servers that do not answer are to be left out, if they stay silent.
+    pub fn can_omit_servers(&self, get_server_index: fn(&Id) -> u32) -> bool {
+        !self.can_elect_leader() && self.has_spare_disk(&[], get_server_index)
     }
 
     /// Returns the formation that the waiting incarnation `own_id` is to coordinate, if any.

@@ -27,6 +27,8 @@ pub(crate) struct Timeouts {
     pub election: Duration,
     /// 5.4 s for which servers without a quorum wait for one that they do not need. If it is left out, it copies the state.
     pub spare_server: Duration,
+    /// 10 s. A server with an older pending write counts as down.
+    pub disk_write: Duration,
 }
 
 impl Timeouts {
@@ -43,6 +45,7 @@ impl Timeouts {
             read_lease: compute_leader_lease(settings.lease / MAX_LEASE_RATIO) * 4 / 5,
             election: unit * 36,
             spare_server: unit * 108,
+            disk_write: unit * 200,
         }
     }
 

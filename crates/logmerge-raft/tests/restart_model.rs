@@ -16,6 +16,9 @@
 //! With five servers, any that the rule permits may be left out of each formation. To bound the states, a formation's
 //! probes and activations are one step, and the only fault is a restart of all servers, one of them on any earlier disk.
 //!
+//! With a `half_failure`, the only fault is that of one of five servers in a converged cluster, together with a restart of any
+//! servers. Each server then decides by the answers that it gets, and the cluster is live if a leader commits.
+//!
 //! `LOGMERGE_MODEL_FAULTS` sets the number of faults in a run.
 
 use std::collections::BTreeSet;
@@ -25,8 +28,12 @@ use logmerge_raft::restart_rule::{self, Activation, Formation, LogPosition, Phas
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const MAX_SERVER_COUNT: usize = 5;
+/// Its log is the most recent of equal ones.
+const HALF_FAILED_INDEX: usize = 4;
 const SAFETY: &str = "no committed entry is lost";
 const RETENTION: &str = "no server discards an entry that was rolled back";
+const TERMINATION: &str = "a half failure causes a bounded number of restarts and elections";
+const MAX_REPETITION_COUNT: u8 = 4;
 const LIVENESS: &str = "the servers converge";
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -216,6 +223,8 @@ enum Action {
     RestartWithEmptyDisk(usize),
     RestartWithOldDisk,
     RestartAllWithOldDisk,
+    /// The servers whose bits are set restart.
+    HalfFail(u8),
     /// Chooses the old disk.
     CopyDisk(usize),
     /// The servers whose bits are set restart, and start a formation without the others.
@@ -225,8 +234,18 @@ enum Action {
     },
 }
 
+/// A lasting fault of the last server.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum HalfFailure {
+    /// It has a pending write unless it is waiting.
+    HungDisk,
+    /// It reaches only the servers whose bits are set.
+    PartialPartition(u8),
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State {
+    half_failure: Option<HalfFailure>,
     servers: Vec<Server>,
     remaining_faults: u8,
     old_disk: Option<(usize, Disk)>,
@@ -244,8 +263,25 @@ struct State {
 }
 
 impl State {
+    fn is_hung(&self, index: usize) -> bool {
+        index == HALF_FAILED_INDEX && self.half_failure == Some(HalfFailure::HungDisk)
+    }
+
+    fn can_reach(&self, index: usize, other: usize) -> bool {
+        let Some(HalfFailure::PartialPartition(server_mask)) = self.half_failure else { return true };
+        index == other || index.max(other) != HALF_FAILED_INDEX || server_mask >> index.min(other) & 1 == 1
+    }
+
+    fn can_write_to(&self, index: usize, other: usize) -> bool {
+        self.can_reach(index, other) && !self.is_hung(index) && !self.is_hung(other)
+    }
+
     fn has_quorum(&self, leader: &Server) -> bool {
-        let followers = self.servers.iter().filter(|server| server.is_active() && server.vote <= leader.vote);
+        let followers = self.servers.iter().filter(|server| {
+            server.is_active()
+                && server.vote <= leader.vote
+                && self.can_write_to(leader.id.server_index.into(), server.id.server_index.into())
+        });
         matches!(leader.role, Role::Leader(_))
             && leader.get_last_entry().is_quorum(collect_ids(followers.map(|server| server.id)))
     }
@@ -273,6 +309,10 @@ impl State {
     }
 
     fn has_converged(&self) -> bool {
+        if self.half_failure.is_some() {
+            let has_committed = |server: &Server| server.get_last_position() == Some(self.last_committed);
+            return self.servers.iter().any(|server| self.has_quorum(server) && has_committed(server));
+        }
         let ids = collect_ids(self.servers.iter().map(|server| server.id));
         let expected =
             Entry { position: self.last_committed, old_voters: ids, new_voters: ids, is_rollback: false };
@@ -295,11 +335,14 @@ enum Mutation {
     IgnoreDiskCount,
     IgnoreStores,
     AdmitRolledBackDisk,
+    AnswerWithHungDisk,
+    WaitForBlockingServers,
 }
 
 struct RestartModel {
     server_count: usize,
     has_recovery: bool,
+    half_failure: Option<HalfFailure>,
     fault_count: u8,
     mutation: Option<Mutation>,
 }
@@ -335,6 +378,31 @@ impl RestartModel {
             }
         }
         steps
+    }
+
+    /// Returns the answers that the server `index` gets, once it has waited for the missing ones.
+    fn probe_from(&self, state: &State, index: usize) -> ProbeRound {
+        let is_answering = |other: &usize| {
+            state.can_reach(index, *other)
+                && (!state.is_hung(*other)
+                    || matches!(state.servers[*other].role, Role::Waiting(_))
+                    || self.mutation == Some(Mutation::AnswerWithHungDisk))
+        };
+        let round =
+            state.probe_servers((0..self.server_count).filter(is_answering).map(|other| 1 << other).sum());
+        ProbeRound {
+            is_complete: round.reports.len() == self.server_count
+                || round.can_omit_servers(|id| id.server_index.into()),
+            ..round
+        }
+    }
+
+    /// Whether the server `index` would form a generation of exactly the servers in `round`.
+    fn chooses_round(&self, state: &State, index: usize, round: &ProbeRound) -> bool {
+        let answers = self.probe_from(state, index);
+        answers == *round
+            || (self.mutation != Some(Mutation::WaitForBlockingServers)
+                && answers.omit_blocking_servers(state.servers[index].id).as_ref() == Some(round))
     }
 
     /// Returns `None` if `step` is not enabled.
@@ -410,8 +478,18 @@ impl RestartModel {
                         || round.reports.len() == self.server_count
                         || (self.mutation == Some(Mutation::OmitTwoServers) && round.reports.len() == 3),
                 )?;
+                require(state.half_failure.is_none() || self.chooses_round(state, index, &round))?;
                 next = self.start_formation(state, index, &round, false)?;
+                if state.is_hung(index) {
+                    return Some(next);
+                }
                 for other in round.reports.iter().map(|report| report.id.server_index.into()) {
+                    if state.is_hung(other) {
+                        // It reports that it is being activated, and the coordinator's request times out.
+                        next.servers[other].role = next.servers[index].role.clone();
+                        next.servers[index].restart();
+                        return Some(next);
+                    }
                     next = self.take_step(&next, Step::ActivateVoter(index, other), false).unwrap_or(next);
                 }
                 next = self.take_step(&next, Step::FinishFormation(index), false)?;
@@ -420,14 +498,18 @@ impl RestartModel {
                 require(
                     servers[index].is_active() && self.mutation != Some(Mutation::NeverRestartActiveServer),
                 )?;
-                let round = state.probe_servers(u8::MAX);
-                require(round.requires_restart(servers[index].disk.generation))?;
+                let round = self.probe_from(state, index);
+                // A leader admits a server in less time than that server waits for a missing answer.
+                let is_admitting = servers.iter().any(|server| state.has_quorum(server));
+                require(round.reports.len() == self.server_count || !is_admitting)?;
+                require(!state.is_hung(index) && round.requires_restart(servers[index].disk.generation))?;
                 next = state.clone();
                 next.servers[index].restart();
             }
             Step::Elect(index, voter_mask) => {
                 let (candidate, entry) = (&servers[index], servers[index].get_last_entry());
                 let voters = servers.iter().filter(|server| voter_mask >> server.id.server_index & 1 == 1);
+                require(voters.clone().all(|voter| state.can_write_to(index, voter.id.server_index.into())))?;
                 require(candidate.role == Role::Follower && voters.clone().all(Server::is_active))?;
                 require([entry.old_voters[index], entry.new_voters[index]].contains(&Some(candidate.id)))?;
                 require(
@@ -449,6 +531,7 @@ impl RestartModel {
             Step::Replicate(index, other) => {
                 let (leader, follower) = (&servers[index], &servers[other]);
                 let Role::Leader(mut acknowledged) = leader.role else { return None };
+                require(state.can_write_to(index, other))?;
                 require(follower.is_active() && follower.disk.generation >= leader.vote.generation)?;
                 let was_committed = leader.get_last_entry().is_quorum(acknowledged);
                 require(
@@ -477,7 +560,9 @@ impl RestartModel {
                     (&servers[index].role, &servers[other].role),
                     (Role::Leader(_), Role::Waiting(_))
                 ))?;
-                require(is_spurious != state.has_quorum(&servers[index]))?;
+                require(
+                    is_spurious != state.has_quorum(&servers[index]) && state.can_write_to(index, other),
+                )?;
                 require(!self.excludes_server(&servers[index], &servers[other].create_report()))?;
                 let generation = servers[index].vote.generation;
                 next = state.clone();
@@ -586,6 +671,7 @@ impl Model for RestartModel {
             disk: Disk { generation: 0, log: vec![Entry::default()] },
         };
         vec![State {
+            half_failure: None,
             servers: (0..self.server_count).map(create_server).collect(),
             remaining_faults: self.fault_count,
             old_disk: None,
@@ -601,7 +687,10 @@ impl Model for RestartModel {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend(self.list_steps().into_iter().map(Action::Step));
-        if state.remaining_faults > 0 && self.is_coarse() {
+        if self.half_failure.is_some() {
+            let can_fail = state.remaining_faults > 0 && state.has_converged();
+            actions.extend((0..1 << self.server_count).filter(|_| can_fail).map(Action::HalfFail));
+        } else if state.remaining_faults > 0 && self.is_coarse() {
             actions.extend((0..self.server_count).map(Action::CopyDisk));
             actions.push(Action::RestartAllWithOldDisk);
         } else if state.remaining_faults > 0 {
@@ -635,6 +724,11 @@ impl Model for RestartModel {
             Action::Step(_) | Action::SpuriousStep(_) => {}
             Action::Restart(index) => next.servers[index].restart(),
             Action::RestartAll => next.servers.iter_mut().for_each(Server::restart),
+            Action::HalfFail(server_mask) => {
+                let is_restarted = |server: &&mut Server| server_mask >> server.id.server_index & 1 == 1;
+                next.servers.iter_mut().filter(is_restarted).for_each(Server::restart);
+                next.half_failure = self.half_failure;
+            }
             Action::RestartWithEmptyDisk(index) => self.replace_disk(&mut next, index, Disk::default())?,
             Action::RestartWithOldDisk | Action::RestartAllWithOldDisk => {
                 if action == Action::RestartAllWithOldDisk {
@@ -672,6 +766,11 @@ impl Model for RestartModel {
         vec![
             Property::always(SAFETY, |_, state: &State| !state.has_lost_entry),
             Property::always(RETENTION, |_, state: &State| !state.has_discarded_entry),
+            Property::always(TERMINATION, |model: &Self, state: &State| {
+                let is_bounded =
+                    |server: &Server| server.id.restart_count.max(server.vote.number) <= MAX_REPETITION_COUNT;
+                model.half_failure.is_none() || state.servers.iter().all(is_bounded)
+            }),
             Property::always(LIVENESS, |model: &Self, state: &State| {
                 state.has_converged()
                     || model
@@ -691,8 +790,14 @@ fn find_counterexample(mutation: Mutation, fault_count: u8, property: &'static s
         Mutation::IgnoreDiskCount | Mutation::IgnoreStores | Mutation::AdmitRolledBackDisk
     );
     let server_count = if mutation == Mutation::OmitTwoServers { 5 } else { 3 };
-    let checker =
-        RestartModel { server_count, has_recovery, fault_count, mutation: Some(mutation) }.checker();
+    let checker = RestartModel {
+        server_count,
+        has_recovery,
+        half_failure: None,
+        fault_count,
+        mutation: Some(mutation),
+    }
+    .checker();
     let checker = checker.finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
     let actions = checker.assert_any_discovery(property).into_actions();
     println!("{actions:?}");
@@ -703,9 +808,10 @@ fn check_rule(server_count: usize, has_recovery: bool, fault_count: u8) {
     let fault_count =
         std::env::var("LOGMERGE_MODEL_FAULTS").map_or(fault_count, |count| count.parse().unwrap());
     let thread_count = std::thread::available_parallelism().unwrap().get().min(8);
-    let checker = RestartModel { server_count, has_recovery, fault_count, mutation: None }
-        .checker()
-        .threads(thread_count);
+    let checker =
+        RestartModel { server_count, has_recovery, half_failure: None, fault_count, mutation: None }
+            .checker()
+            .threads(thread_count);
     let checker = checker.finish_when(HasDiscoveries::Any).spawn_bfs().join();
     println!("state_count={}, max_depth={}", checker.unique_state_count(), checker.max_depth());
     checker.assert_properties();
@@ -762,4 +868,34 @@ fn four_of_five_servers_lose_no_entry_with_one_old_disk() {
 #[test]
 fn three_of_five_servers_lose_an_entry_with_one_old_disk() {
     find_counterexample(Mutation::OmitTwoServers, 1, SAFETY);
+}
+
+/// Returns the violated properties.
+fn check_half_failure(half_failure: HalfFailure, mutation: Option<Mutation>) -> Vec<&'static str> {
+    let half_failure = Some(half_failure);
+    let checker =
+        RestartModel { server_count: 5, has_recovery: false, half_failure, fault_count: 1, mutation }
+            .checker();
+    let checker = checker.threads(4).finish_when(HasDiscoveries::Any).spawn_bfs().join();
+    println!("half_failure={half_failure:?}, state_count={}", checker.unique_state_count());
+    let print_actions = |(property, path): (_, stateright::Path<_, _>)| {
+        println!("{:?}", path.into_actions());
+        property
+    };
+    checker.discoveries().into_iter().map(print_actions).collect()
+}
+
+#[test]
+fn four_of_five_servers_resume_beside_a_hung_disk() {
+    assert_eq!(check_half_failure(HalfFailure::HungDisk, None), [""; 0]);
+    assert_eq!(check_half_failure(HalfFailure::HungDisk, Some(Mutation::AnswerWithHungDisk)), [LIVENESS]);
+}
+
+#[test]
+fn four_of_five_servers_resume_beside_a_partial_partition() {
+    for server_mask in [0b1000, 0b1100, 0b0011, 0b1110, 0b0111] {
+        assert_eq!(check_half_failure(HalfFailure::PartialPartition(server_mask), None), [""; 0]);
+    }
+    let mutation = Some(Mutation::WaitForBlockingServers);
+    assert_eq!(check_half_failure(HalfFailure::PartialPartition(0b1100), mutation), [LIVENESS]);
 }

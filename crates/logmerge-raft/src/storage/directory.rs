@@ -5,20 +5,38 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use logmerge_runtime::{Disk, run_blocking};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+use tokio::time::Instant;
+
+/// Counts as a pending write of its directory until it is dropped.
+pub(crate) struct WriteGuard {
+    start_time: Instant,
+    write_start_times: Arc<Mutex<Vec<Instant>>>,
+}
+
+impl Drop for WriteGuard {
+    fn drop(&mut self) {
+        let mut start_times = self.write_start_times.lock();
+        if let Some(index) = start_times.iter().position(|time| *time == self.start_time) {
+            start_times.swap_remove(index);
+        }
+    }
+}
 
 #[derive(Clone)]
 pub(crate) struct DataDirectory {
     pub disk: Arc<dyn Disk>,
     owner: u64,
     current_owner: Arc<RwLock<u64>>,
+    write_start_times: Arc<Mutex<Vec<Instant>>>,
 }
 
 impl DataDirectory {
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, owner: 0, current_owner: Arc::default() }
+        Self { disk, owner: 0, current_owner: Arc::default(), write_start_times: Arc::default() }
     }
 
     /// Waits for the changes in progress, revokes `self` and its clones, and returns their successor.
@@ -40,7 +58,20 @@ impl DataDirectory {
         if *current_owner != self.owner {
             return Err(io::Error::other("the replica has stopped"));
         }
+        let _write_guard = self.start_write();
         change(&*self.disk)
+    }
+
+    /// For a write that has yet to reach [`Self::modify`].
+    pub fn start_write(&self) -> WriteGuard {
+        let start_time = Instant::now();
+        self.write_start_times.lock().push(start_time);
+        WriteGuard { start_time, write_start_times: self.write_start_times.clone() }
+    }
+
+    /// Returns for how long the oldest pending write has run.
+    pub fn get_write_duration(&self) -> Duration {
+        self.write_start_times.lock().iter().map(Instant::elapsed).max().unwrap_or_default()
     }
 
     pub async fn run_blocking<T: Send + 'static>(&self, job: impl FnOnce(Self) -> T + Send + 'static) -> T {

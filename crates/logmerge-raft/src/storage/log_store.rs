@@ -126,8 +126,11 @@ impl LogStore {
         let was_writing = std::mem::replace(&mut state.is_writing, true);
         drop(state);
         if !was_writing {
-            let store = self.clone();
-            self.0.directory.disk.spawn_blocking(Box::new(move || store.write_queued_batches()));
+            let (store, write_guard) = (self.clone(), self.0.directory.start_write());
+            self.0.directory.disk.spawn_blocking(Box::new(move || {
+                drop(write_guard);
+                store.write_queued_batches();
+            }));
         }
         if !removed_entries.is_empty() {
             self.0.directory.drop_in_background(removed_entries);
