@@ -24,7 +24,7 @@ NODE_ACCESS_PATTERN = re.compile(
     | run_admin | check_command | create_command | assert_command_fails | get_status | get_leader
     | restart_nodes | format_space | get_example_path | get_rss_mib | LD_PRELOAD | SIGSTOP | get_metrics
     | crash_mount | signal_servers | start_second_mount | read_metric
-    | fixture\.(fences|outages|faulty_disk|small_stores|store_files|library_client)""",
+    | fixture\.(fences|outages|faulty_disk|seen_change_cluster|small_stores|store_files|library_client)""",
     re.VERBOSE,
 )
 

@@ -44,6 +44,8 @@ impl Version {
     pub const LIMITED_OWNERS: Self = Self(6);
     /// The list of snapshots tells which ones have lost blocks.
     pub const SNAPSHOT_DAMAGE: Self = Self(6);
+    /// Early releases wait for the witnesses.
+    pub const WITNESSED_RELEASES: Self = Self(6);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(6);
 

@@ -684,6 +684,38 @@ async fn fence_acknowledges_a_commit_only_when_the_witnesses_have_recorded_it() 
 }
 
 #[tokio::test(start_paused = true)]
+async fn no_client_sees_a_commit_before_the_witnesses_have_recorded_it() {
+    for event in ["none", "reconnection", "eviction", "failover", "death and failover"] {
+        let cluster = TestCluster::start(Settings::default()).await;
+        let writer = connect_client(&cluster).await;
+        commit_file(&writer, "first").await;
+        let (writer_id, _) = cluster.get_leader_state().await.get_clients().last().unwrap();
+        let reader = connect_client(&cluster).await;
+        sleep(2 * LEASE).await;
+        writer.write("second", create_contents("second")).await.unwrap();
+        partition_servers_from_stores(&cluster);
+        let mut read = std::pin::pin!(reader.read("second"));
+        timeout(LEASE / 10, &mut read).await.expect_err(event);
+        let leader = cluster.find_leader().unwrap();
+        match event {
+            "reconnection" => cluster.network().reset_connections("client-0"),
+            "eviction" => drop(cluster.call_leader(ServerRequest::EvictClient(writer_id)).await),
+            "failover" => cluster.restart_node(leader).await,
+            "death and failover" => {
+                cluster.network().isolate_host("client-0");
+                cluster.restart_node(leader).await;
+            }
+            _ => {}
+        }
+        timeout(4 * LEASE, &mut read).await.expect_err(event);
+        cluster.network().heal_partitions();
+        assert!(timeout(4 * LEASE, read).await.expect(event).unwrap() == create_contents("second"));
+        let fence_count = cluster.sum_counters()["client_fences"];
+        assert!(fence_count == 0 || ["eviction", "death and failover"].contains(&event), "event={event}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_block_is_written_before_the_witnesses_have_recorded_its_segment() {
     let cluster = TestCluster::start(Settings::default()).await;
     partition_servers_from_stores(&cluster);

@@ -10,6 +10,8 @@ use crate::harness::{CLIENT_COUNT, Harness};
 const APPEND_COUNT: u64 = 50;
 /// A hand-off of 18 ms, and a time slice of 8 ms.
 const TURN_MILLIS: f64 = 26.0;
+/// The round trip and the sync with which the witnesses record a turn's commit.
+const WITNESS_MILLIS: f64 = 4.0;
 const RECORD: [u8; 64] = [1; 64];
 
 async fn append_concurrently(workload: &str, reopens_file: bool) {
@@ -55,7 +57,8 @@ async fn continuous_appends_share_their_hand_offs() {
     };
     let costs =
         harness.measure_units("continuous appends", 1, Duration::ZERO, APPEND_COUNT, append_records).await;
-    costs.assert_at_most(&[("client_lock_requests", 0.25), ("append", TURN_MILLIS * *CLIENT_COUNT as f64)]);
+    let turn_millis = TURN_MILLIS + WITNESS_MILLIS;
+    costs.assert_at_most(&[("client_lock_requests", 0.25), ("append", turn_millis * *CLIENT_COUNT as f64)]);
 }
 
 #[tokio::test(start_paused = true)]

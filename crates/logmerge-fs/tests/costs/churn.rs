@@ -89,7 +89,7 @@ async fn churn_stays_within_its_costs() {
     costs.assert_at_most(&[
         ("leader_packets", 4.0),
         ("client_lock_requests", 0.57),
-        ("first_lookup", 21.0),
+        ("first_lookup", 27.0),
         ("mean_first_lookup", 9.0),
         ("client_commits", 0.09),
         ("store_read_blocks", 1.0),

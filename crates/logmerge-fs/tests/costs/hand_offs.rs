@@ -17,11 +17,11 @@ const CHECKED_COUNT: usize = 8;
 const CALL_LIMITS: [(&str, u64, u128); 9] = [
     ("stat of a directory", 1, 24),
     ("readdir", 1, 24),
-    ("rm -r", 2, 24),
+    ("rm -r", 3, 24),
     ("rename of a directory", 2, 24),
-    ("link", 1, 14),
-    ("append", 1, 14),
-    ("rename over a file", 1, 14),
+    ("link", 1, 18),
+    ("append", 1, 18),
+    ("rename over a file", 1, 18),
     ("stat in a new directory", 1, 14),
     ("stat in a known directory", 1, 14),
 ];

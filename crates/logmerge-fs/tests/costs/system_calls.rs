@@ -19,25 +19,25 @@ enum LockState {
     Unlocked,
     /// The floor is two round trips.
     Committed,
-    /// The floor is four round trips and two syncs. A call that waits for the outcome of the commit also waits for the witnesses.
+    /// The floor is five round trips and three syncs, with those of the witnesses.
     Uncommitted,
 }
 
 /// Each call, and its most steps in each [`LockState`].
 const STEP_LIMITS: [(&str, [u32; 3]); 14] = [
-    ("stat", [4, 2, 7]),
-    ("read", [4, 2, 7]),
-    ("readdir", [3, 2, 7]),
-    ("ls -l", [5, 2, 7]),
-    ("readlink", [4, 2, 7]),
+    ("stat", [4, 2, 8]),
+    ("read", [4, 2, 8]),
+    ("readdir", [3, 2, 8]),
+    ("ls -l", [5, 2, 8]),
+    ("readlink", [4, 2, 8]),
     ("absent", [1, 2, 2]),
-    ("unlink", [4, 2, 7]),
-    ("rename", [4, 2, 7]),
-    ("link", [4, 2, 7]),
+    ("unlink", [4, 2, 8]),
+    ("rename", [4, 2, 8]),
+    ("link", [4, 2, 8]),
     ("create", [1, 2, 2]),
     ("mkdir", [1, 2, 2]),
-    ("rmdir", [4, 2, 7]),
-    ("chmod", [4, 2, 7]),
+    ("rmdir", [4, 2, 8]),
+    ("chmod", [4, 2, 8]),
     ("rm -r", [8, 4, 10]),
 ];
 

@@ -106,7 +106,7 @@ async fn step_directories_stay_within_their_costs() {
             input = Some(output);
         }
     };
-    run_workflow("step directories", &["work", "results"], [80.0, 15.0], run_task).await;
+    run_workflow("step directories", &["work", "results"], [100.0, 15.0], run_task).await;
 }
 
 /// As in Snakemake: a directory for each rule, which all samples share, and marker files.
@@ -143,7 +143,7 @@ async fn rule_directories_stay_within_their_costs() {
             input = Some(output);
         }
     };
-    run_workflow("rule directories", &["jobs", "mapped", "sorted"], [100.0, 22.0], run_task).await;
+    run_workflow("rule directories", &["jobs", "mapped", "sorted"], [107.0, 22.0], run_task).await;
 }
 
 /// As in Cromwell: nested directories, inputs and outputs as hard links, and a recursive removal.
@@ -179,7 +179,7 @@ async fn nested_directories_stay_within_their_costs() {
         .await;
         task.run_stage(remover.remove_tree(&root)).await;
     };
-    run_workflow("nested directories", &["executions"], [55.0, 12.5], run_task).await;
+    run_workflow("nested directories", &["executions"], [65.0, 12.5], run_task).await;
 }
 
 /// A consumer lists its queue, and claims a message by renaming it.
@@ -204,7 +204,7 @@ async fn message_queues_stay_within_their_costs() {
         };
         task.run_stage(consume).await;
     };
-    run_workflow("message queues", &["tmp", "claimed"], [34.0, 7.0], run_task).await;
+    run_workflow("message queues", &["tmp", "claimed"], [44.0, 7.0], run_task).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -239,7 +239,7 @@ async fn scatter_and_gather_stay_within_their_costs() {
         };
         task.run_stage(gather).await;
     };
-    run_workflow("scatter and gather", &["samples"], [112.0, 22.0], run_task).await;
+    run_workflow("scatter and gather", &["samples"], [138.0, 22.0], run_task).await;
 }
 
 /// One node keeps writing in a directory that others read meanwhile, so it needs back whatever they take.

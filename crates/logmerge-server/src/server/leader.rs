@@ -97,7 +97,7 @@ impl Leader {
         let (transport, leadership) = (node.transport.clone(), witnesses.leadership.clone());
         let merge_request = Arc::new(Notify::new());
         let roster = Arc::new(Roster::new(node.context.clone(), leadership.clone()));
-        let shards = ShardCoordinator::new(node.shard_host.clone(), leadership.clone(), roster.clone());
+        let shards = ShardCoordinator::new(node.shard_host.clone(), witnesses.clone(), roster.clone());
         Self {
             sessions: SessionService::start(
                 &node.context,

@@ -2,7 +2,7 @@
 //!
 //! A commit or a segment allocation is acknowledged only when a quorum of stores has recorded its position, and a new
 //! generation serves only when its log accounts for the records of another quorum: see [`WitnessSet`]. So servers on old
-//! disks cannot lose an acknowledged commit unnoticed.
+//! disks cannot lose an acknowledged commit unnoticed. The locks of a commit pass to another client only then too.
 //!
 //! The leader sends each witness a record as soon as a commit waits. Every store also asks for one periodically, which
 //! counts too, so that the leader need not be able to connect to it.
@@ -84,12 +84,21 @@ impl Witnesses {
 
     /// Returns when a quorum has recorded every entry that was applied before the call.
     pub async fn wait_until_recorded(&self) -> Result<(), NotLeader> {
-        let (position, _) = self.leadership.get_applied_position().await?;
+        self.wait_for_recorded_position(None).await.map(drop)
+    }
+
+    /// Like [`Self::wait_until_recorded`], but only for the entries up to `max_position`. Returns what a quorum has recorded.
+    pub async fn wait_for_recorded_position(
+        &self,
+        max_position: Option<RaftPosition>,
+    ) -> Result<RaftPosition, NotLeader> {
+        let (applied_position, _) = self.leadership.get_applied_position().await?;
+        let position = applied_position.min(max_position.unwrap_or(applied_position));
         raise_value(&self.required_position, position);
         let mut changes = self.recorded_position.subscribe();
         tokio::select! {
             biased;
-            _ = changes.wait_for(|recorded| *recorded >= position) => Ok(()),
+            recorded = changes.wait_for(|recorded| *recorded >= position) => Ok(*recorded.expect("self owns the sender")),
             () = self.leadership.wait_for_end() => Err(NotLeader),
         }
     }

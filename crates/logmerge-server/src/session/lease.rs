@@ -34,6 +34,8 @@ pub(super) struct Lease {
     pub blocking_duration: Duration,
     /// The number of the client's newest stream.
     pub stream_number: Option<u64>,
+    /// The last proposed commit, unless the witnesses are known to have it. Zero stands for those of an earlier term.
+    pub unwitnessed_transaction: Option<u64>,
 }
 
 impl Lease {
@@ -45,6 +47,7 @@ impl Lease {
             is_awaited: false,
             blocking_duration: Duration::ZERO,
             stream_number: None,
+            unwitnessed_transaction: Some(0),
         }
     }
 
@@ -89,6 +92,20 @@ impl Lease {
 
     pub fn mark_fence_proposed(&mut self) {
         self.state = LeaseState::FenceProposed;
+    }
+
+    /// Returns false once a fence is proposed, which the commit must then not precede.
+    pub fn try_start_commit(&mut self, transaction_number: u64) -> bool {
+        let is_allowed = self.state != LeaseState::FenceProposed;
+        if is_allowed {
+            self.unwitnessed_transaction = self.unwitnessed_transaction.max(Some(transaction_number));
+        }
+        is_allowed
+    }
+
+    /// Call it when the witnesses have the commits up to `transaction_number`.
+    pub fn confirm_commits(&mut self, transaction_number: u64) {
+        self.unwitnessed_transaction.take_if(|number| *number <= transaction_number);
     }
 
     /// Restarts the lease after a time in which this leader could not have received a renewal.

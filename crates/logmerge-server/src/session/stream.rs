@@ -156,6 +156,9 @@ impl<'a> Stream<'a> {
                 return Err(StreamError::Superseded);
             }
             lease.stream_number = Some(stream_number);
+            if report.first_pending_transaction.is_none() {
+                lease.confirm_commits(self.confirmed_transaction);
+            }
             lease.try_renew(context.get_time())
         };
         let (id, (sender, outgoing)) = (self.id, mpsc::unbounded_channel());
@@ -204,6 +207,7 @@ impl<'a> Stream<'a> {
                         matches!(reply, Ok(ServerMessage::Committed { outcome: CommitOutcome::TreeFinalized, .. }));
                     if let Ok(ServerMessage::Committed { transaction_number, outcome: CommitOutcome::Applied { .. }, .. }) = reply {
                         self.confirmed_transaction = self.confirmed_transaction.max(transaction_number);
+                        lease.lock().confirm_commits(transaction_number);
                     }
                     self.sender.send(&reply?)?;
                     if is_refused {
@@ -287,8 +291,14 @@ impl<'a> Stream<'a> {
                 if is_superseded() {
                     return Ok(());
                 }
+                // The lock keeps a fence from starting between this check and the proposal.
+                let mut lease = lease.lock();
+                if !lease.try_start_commit(record.transaction_number) {
+                    return Ok(());
+                }
                 let (transaction_number, start_time) = (record.transaction_number, Instant::now());
                 let output = context.leadership.propose(Command::Commit { client_id, record });
+                drop(lease);
                 self.replies.push(Box::pin(async move {
                     let outcome = match output.await? {
                         Output::Committed(outcome) => outcome,

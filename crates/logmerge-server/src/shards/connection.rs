@@ -2,26 +2,28 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
+use std::ops::RangeInclusive;
 use std::pin::pin;
 use std::sync::Arc;
 use std::task::Poll;
 
+use futures::future::BoxFuture;
 use futures::{FutureExt, StreamExt};
-use logmerge_format::{KeyKind, KeyRange};
+use logmerge_format::{ClientId, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
     ClientHostMessage, ClientLockMessage, ClientShardMessage, Grant, Release, ServerHostMessage,
     ServerLockMessage, ServerShardMessage, ShardId, StreamStart,
 };
 use logmerge_rpc::{Incoming, Receiver, RpcError, Sender};
 use logmerge_state::HostState;
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::mpsc;
 use tokio::time::error::Elapsed;
 use tokio::time::{Instant, timeout};
 
 use super::held_releases::HeldReleases;
 use super::host::ShardHost;
 use super::metrics::LatencySampler;
-use super::shard::Shard;
+use super::shard::{OpenError, Shard};
 use super::validation::{MessageError, validate_message, validate_report};
 use crate::locks::LockStream;
 
@@ -39,45 +41,67 @@ enum ConnectionError {
     Protocol(String),
 }
 
-struct ShardStream {
+/// The host's applied index, and the client's records that had applied by then. `None` if the client or the shard was gone.
+type Outcomes = Option<(u64, RangeInclusive<u64>)>;
+
+struct ShardStream<'a> {
     shard: Arc<Shard>,
     lock_stream: Arc<LockStream>,
     outgoing: mpsc::UnboundedReceiver<ServerShardMessage>,
     held_releases: HeldReleases,
     /// Completes when the first held release may take effect.
-    outcome: Option<oneshot::Receiver<()>>,
+    outcomes: Option<BoxFuture<'a, Result<Outcomes, Elapsed>>>,
     revocation_sampler: LatencySampler,
 }
 
 enum StreamEvent {
-    OutcomeApplied,
+    OutcomesWitnessed(Result<Outcomes, Elapsed>),
     /// `None` at the end of the stream.
     Outgoing(Option<ServerShardMessage>),
 }
 
-impl ShardStream {
+/// Returns when the witnesses have recorded a record of the client with at least `transaction_number`.
+async fn wait_for_outcomes(
+    host: &ShardHost,
+    shard: Arc<Shard>,
+    client_id: ClientId,
+    transaction_number: u64,
+) -> Result<Outcomes, Elapsed> {
+    _ = host.outcomes.watch_outcome(client_id, transaction_number).await;
+    let shard_id = shard.id;
+    let read_outcomes = move |state: &dyn HostState| {
+        state.shard_map().get_shard(shard_id)?;
+        Some((state.applied_index(), state.find_applied_transactions(client_id)?))
+    };
+    let outcomes = read_state_at(host, shard.get_min_view_index(), read_outcomes).await?;
+    host.wait_for_witnesses().await;
+    Ok(outcomes)
+}
+
+impl<'a> ShardStream<'a> {
     fn poll_event(&mut self, context: &mut std::task::Context<'_>) -> Poll<StreamEvent> {
-        match self.outcome.take_if(|outcome| outcome.poll_unpin(context).is_ready()) {
-            Some(_) => Poll::Ready(StreamEvent::OutcomeApplied),
-            None => self.outgoing.poll_recv(context).map(StreamEvent::Outgoing),
+        if let Some(Poll::Ready(result)) = self.outcomes.as_mut().map(|outcomes| outcomes.poll_unpin(context))
+        {
+            self.outcomes = None;
+            return Poll::Ready(StreamEvent::OutcomesWitnessed(result));
         }
+        self.outgoing.poll_recv(context).map(StreamEvent::Outgoing)
     }
 
-    fn watch_next_outcome(&mut self, host: &ShardHost) {
+    fn watch_next_outcome(&mut self, host: &'a ShardHost) {
         if let Some(transaction_number) = self.held_releases.get_next_transaction() {
-            self.outcome.get_or_insert_with(|| {
-                host.outcomes.watch_outcome(self.lock_stream.client_id, transaction_number)
+            self.outcomes.get_or_insert_with(|| {
+                wait_for_outcomes(host, self.shard.clone(), self.lock_stream.client_id, transaction_number)
+                    .boxed()
             });
         }
     }
 
-    async fn apply_held_releases(&mut self, host: &ShardHost) -> Result<(), ConnectionError> {
-        let (shard_id, client_id) = (self.shard.id, self.lock_stream.client_id);
-        let read_outcomes = move |state: &dyn HostState| {
-            state.shard_map().get_shard(shard_id)?;
-            Some((state.applied_index(), state.find_applied_transactions(client_id)?))
-        };
-        let outcomes = read_state_at(host, self.shard.get_min_view_index(), read_outcomes).await?;
+    fn apply_held_releases(
+        &mut self,
+        host: &'a ShardHost,
+        outcomes: Outcomes,
+    ) -> Result<(), ConnectionError> {
         let Some((raft_index, applied_numbers)) = outcomes else { return Ok(()) };
         self.shard.raise_min_view_index(raft_index);
         while let Some(message) = self.held_releases.pop_message(&applied_numbers) {
@@ -108,7 +132,7 @@ impl ShardStream {
 struct Connection<'a> {
     host: &'a ShardHost,
     sender: Sender<ServerHostMessage>,
-    streams: Vec<ShardStream>,
+    streams: Vec<ShardStream<'a>>,
 
     grant_sampler: LatencySampler,
 }
@@ -144,9 +168,9 @@ async fn complete_grant(host: &ShardHost, shard: &Shard, grant: &mut Grant) -> O
 }
 
 /// Returns a stream's index and its next event.
-async fn wait_for_stream_event(streams: &mut [ShardStream]) -> (usize, StreamEvent) {
+async fn wait_for_stream_event(streams: &mut [ShardStream<'_>]) -> (usize, StreamEvent) {
     poll_fn(|context| {
-        let poll_stream = |(index, stream): (usize, &mut ShardStream)| {
+        let poll_stream = |(index, stream): (usize, &mut ShardStream<'_>)| {
             stream.poll_event(context).map(|event| (index, event))
         };
         streams.iter_mut().enumerate().map(poll_stream).find(Poll::is_ready).unwrap_or(Poll::Pending)
@@ -179,14 +203,14 @@ impl Connection<'_> {
             tokio::select! {
                 biased;
                 (index, event) = wait_for_stream_event(&mut self.streams) => match event {
-                    StreamEvent::OutcomeApplied => self.streams[index].apply_held_releases(host).await?,
+                    StreamEvent::OutcomesWitnessed(outcomes) => self.streams[index].apply_held_releases(host, outcomes?)?,
                     StreamEvent::Outgoing(Some(message)) => self.send_message(index, message).await?,
                     StreamEvent::Outgoing(None) => drop(self.streams.remove(index)),
                 },
                 message = receiver.receive() => match message? {
                     ClientHostMessage::Open { shard_id, raft_index, start } => {
                         timeout(host.environment().settings.lease, host.wait_for_map(raft_index)).await?;
-                        self.open_stream(shard_id, raft_index, *start)?;
+                        self.open_stream(shard_id, raft_index, *start).await?;
                     }
                     ClientHostMessage::Shard { shard_id, raft_index, message } => {
                         self.handle_message(shard_id, raft_index, message).await?;
@@ -200,11 +224,11 @@ impl Connection<'_> {
         }
     }
 
-    fn open_stream(
+    async fn open_stream(
         &mut self,
         shard_id: ShardId,
         raft_index: u64,
-        start: StreamStart,
+        mut start: StreamStart,
     ) -> Result<(), ConnectionError> {
         let host = self.host;
         let Some(shard) = host.get_shard(shard_id) else { return Ok(()) };
@@ -212,15 +236,21 @@ impl Connection<'_> {
         self.streams.retain(|stream| stream.shard.id != shard_id);
         shard.raise_min_view_index(raft_index);
         let (sender, outgoing) = mpsc::unbounded_channel();
-        let lock_stream = shard.open_stream(start, sender, &host.context.state);
-        let (lock_stream, (held_releases, revocation_sampler)) =
-            (lock_stream.ok_or(ConnectionError::Refused)?, Default::default());
+        let lock_stream = loop {
+            match shard.open_stream(start, sender.clone(), &host.context.state) {
+                Ok(lock_stream) => break lock_stream,
+                Err(OpenError::Refused) => return Err(ConnectionError::Refused),
+                Err(OpenError::AppliedRelease(remaining_start)) => start = *remaining_start,
+            }
+            timeout(host.environment().settings.lease, host.wait_for_witnesses()).await?;
+        };
+        let (held_releases, revocation_sampler) = Default::default();
         self.streams.push(ShardStream {
             shard,
             lock_stream,
             outgoing,
             held_releases,
-            outcome: None,
+            outcomes: None,
             revocation_sampler,
         });
         Ok(())

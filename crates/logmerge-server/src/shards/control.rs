@@ -5,7 +5,9 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use logmerge_format::{ClientId, KeyRange, VariantSince};
-use logmerge_rpc::messages::{ClientReport, ContendedDirectory, HostId, ShardId, ShardKeys, View};
+use logmerge_rpc::messages::{
+    ClientReport, ContendedDirectory, HostId, RaftPosition, ShardId, ShardKeys, View,
+};
 use logmerge_rpc::{RpcClient, Service};
 use logmerge_state::{IndexPage, PageRequest};
 use parking_lot::Mutex;
@@ -16,6 +18,7 @@ use super::coordinator::ShardCoordinator;
 use super::item_handover::ItemHandover;
 use super::load::LoadReport;
 use super::openable_inodes::{OpenableInodes, OpenableInodesRequest};
+use super::witnessed_position::WitnessedPosition;
 use crate::server::ServerContext;
 
 pub(super) const REPORTS_PER_LEASE: u32 = 50;
@@ -54,10 +57,17 @@ pub(super) struct ViewRequest {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(super) enum LeaderRequest {
-    Report { host_id: HostId, applied_index: u64, shards: Vec<ShardReport> },
+    Report {
+        host_id: HostId,
+        applied_index: u64,
+        shards: Vec<ShardReport>,
+    },
     GetReadIndex,
     GetView(ViewRequest),
     GetIndexPage(PageRequest),
+    /// An applied index, and a position that includes it.
+    #[serde(with = "VariantSince::<6>")]
+    WaitForWitnesses((u64, RaftPosition)),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -90,6 +100,8 @@ pub(super) enum ControlResponse {
     CachedItems(ItemHandover),
     #[serde(with = "VariantSince::<6>")]
     OpenableInodes(OpenableInodes),
+    #[serde(with = "VariantSince::<6>")]
+    WitnessedPosition(RaftPosition),
 }
 
 pub(super) type ControlClient = RpcClient<ControlRequest, ControlResponse>;
@@ -101,6 +113,7 @@ pub(super) struct LeaderClient {
     voters: Vec<[ControlClient; 2]>,
     pub leader_index: watch::Sender<Option<u32>>,
     pub local_coordinator: Mutex<Weak<ShardCoordinator>>,
+    pub witnessed_position: WitnessedPosition,
     lease: Duration,
     started_read_count: AtomicU64,
     /// The number of the last answered request for a read index, and its answer.
@@ -115,6 +128,7 @@ impl LeaderClient {
             voters: transport.server_addresses().iter().map(create_client).collect(),
             leader_index: watch::Sender::new(None),
             local_coordinator: Mutex::default(),
+            witnessed_position: WitnessedPosition::default(),
             lease: transport.environment().settings.lease,
             started_read_count: AtomicU64::new(0),
             last_read: Default::default(),

@@ -24,7 +24,7 @@ use super::host::ShardHost;
 use super::load::LoadWindow;
 use super::openable_inodes::{OpenableInodes, fetch_openable_inodes};
 use super::planner::plan_shards;
-use crate::server::{Member, Roster};
+use crate::server::{Member, Roster, Witnesses};
 
 const FAILURE_MEMORY_LEASES: u32 = 30;
 /// A host with this multiple of the mean load is relieved however recently the map has changed.
@@ -104,6 +104,7 @@ struct Reports {
 pub(crate) struct ShardCoordinator {
     host: Arc<ShardHost>,
     leadership: Leadership<ClusterState>,
+    witnesses: Arc<Witnesses>,
     roster: Arc<Roster>,
     map: watch::Sender<Arc<ShardMap>>,
     reports: Mutex<Reports>,
@@ -112,11 +113,13 @@ pub(crate) struct ShardCoordinator {
 }
 
 impl ShardCoordinator {
-    pub fn new(host: Arc<ShardHost>, leadership: Leadership<ClusterState>, roster: Arc<Roster>) -> Arc<Self> {
+    pub fn new(host: Arc<ShardHost>, witnesses: Arc<Witnesses>, roster: Arc<Roster>) -> Arc<Self> {
+        let leadership = witnesses.leadership.clone();
         let map = watch::Sender::new(leadership.read(|state| state.shard_map().clone()));
         let coordinator = Arc::new(Self {
             host,
             leadership,
+            witnesses,
             roster,
             map,
             reports: Mutex::default(),
@@ -166,6 +169,16 @@ impl ShardCoordinator {
                 shard.map_or(ControlResponse::Unavailable, |_| {
                     ControlResponse::View(state.build_view(&ranges, max_name_count))
                 })
+            }
+            LeaderRequest::WaitForWitnesses((raft_index, position)) => {
+                let wait = async {
+                    self.leadership.state().wait_for_index(raft_index).await;
+                    self.witnesses.wait_for_recorded_position(Some(position)).await
+                };
+                match tokio::time::timeout(self.settings().lease / 8, wait).await {
+                    Ok(Ok(position)) => ControlResponse::WitnessedPosition(position),
+                    _ => ControlResponse::Unavailable,
+                }
             }
             LeaderRequest::GetIndexPage(request) => {
                 let state = self.leadership.state().read_at(request.min_index, ClusterState::clone).await;

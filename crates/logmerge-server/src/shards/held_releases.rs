@@ -1,4 +1,4 @@
-//! Holds the early releases of one stream until their transaction has committed (I2).
+//! Holds the early releases of one stream until their transaction has committed (I2), and the witnesses have recorded that.
 //!
 //! Later releases and closes wait behind them, so the lock table sees what it would see after a network delay. The
 //! messages end with their stream; the client's next report replaces them.

@@ -17,6 +17,7 @@ mod recovery;
 mod shard;
 mod validation;
 mod views;
+mod witnessed_position;
 
 pub(crate) use self::coordinator::{AwaitedClient, ShardCoordinator};
 pub(crate) use self::feed::{FeedSource, FeedSubscriber};

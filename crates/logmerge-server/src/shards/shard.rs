@@ -83,6 +83,12 @@ impl ShardState {
     }
 }
 
+pub(super) enum OpenError {
+    Refused,
+    /// The report gives up the locks of an applied commit. Open the stream with the rest once the witnesses have recorded that.
+    AppliedRelease(Box<StreamStart>),
+}
+
 pub(super) struct Shard {
     pub id: ShardId,
     /// A map that has this shard.
@@ -149,7 +155,7 @@ impl Shard {
         }
     }
 
-    /// Starts the client's only stream, and replaces its state by its report. Returns `None` if the client is fenced or has a
+    /// Starts the client's only stream, and replaces its state by its report. It is refused if the client is fenced or has a
     /// newer stream, or if the shard has left the map.
     ///
     /// `host_state` is read after the previous stream is closed, since until then it could pass on released locks.
@@ -158,10 +164,12 @@ impl Shard {
         StreamStart { client_id, stream_number, mut report }: StreamStart,
         outgoing: mpsc::UnboundedSender<ServerShardMessage>,
         host_state: &HostStateReader,
-    ) -> Option<Arc<LockStream>> {
+    ) -> Result<Arc<LockStream>, OpenError> {
         self.update_state(|state| {
             if let Some(previous) = state.streams.get(&client_id) {
-                (previous.stream_number < stream_number).then(|| previous.lock_stream.close())?;
+                (previous.stream_number < stream_number)
+                    .then(|| previous.lock_stream.close())
+                    .ok_or(OpenError::Refused)?;
             }
             let min_index = self.get_min_view_index();
             let read_client = |host_state: &dyn HostState| {
@@ -171,15 +179,20 @@ impl Shard {
                 let is_fenced = |id: &ClientId| host_state.find_applied_transactions(*id).is_none();
                 Some((applied_index, last_applied, state.client_ids.iter().all(is_fenced)))
             };
-            let (applied_index, last_applied, are_all_fenced) = host_state.read(read_client)?;
+            let (applied_index, last_applied, are_all_fenced) =
+                host_state.read(read_client).ok_or(OpenError::Refused)?;
+            let applied_releases =
+                report.released.extract_if(.., |locks| locks.transaction_number <= last_applied);
+            if applied_releases.count() > 0 {
+                let remaining_start = StreamStart { client_id, stream_number, report };
+                return Err(OpenError::AppliedRelease(Box::new(remaining_start)));
+            }
             self.raise_min_view_index(applied_index);
             if are_all_fenced {
                 state.streams.values().for_each(|fenced| fenced.lock_stream.close());
                 self.locks.clear_item_caches();
             }
-            let restored =
-                report.released.drain(..).filter(|released| last_applied < released.transaction_number);
-            report.locks.extend(restored.flat_map(|released| released.locks));
+            report.locks.extend(report.released.drain(..).flat_map(|released| released.locks));
 
             let lock_stream = Arc::new(LockStream::new(client_id, &outgoing));
             let stream = ClientStream {
@@ -204,8 +217,9 @@ impl Shard {
             if state.phase == Phase::Partial {
                 self.locks.evaluate_reserved_requests();
             }
-            Some(lock_stream)
-        })?
+            Ok(lock_stream)
+        })
+        .unwrap_or(Err(OpenError::Refused))
     }
 
     pub fn handle_message(

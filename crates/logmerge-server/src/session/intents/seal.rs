@@ -64,6 +64,7 @@ impl Context {
         client_id: ClientId,
     ) -> Result<FenceRecord, NotLeader> {
         let _removal = scopeguard::guard((), |()| _ = self.intents.seal_errors.lock().remove(&client_id));
+        self.wait_for_witnessed_commits(client_id).await?;
         let mut backoff = Backoff::new(&self.environment);
         loop {
             let error = tokio::select! {
@@ -80,6 +81,18 @@ impl Context {
             }
             backoff.wait().await;
         }
+    }
+
+    /// The fence shows the client's commits to others, so servers on old disks must not lose them unnoticed (P6).
+    async fn wait_for_witnessed_commits(&self, client_id: ClientId) -> Result<(), NotLeader> {
+        let Some(lease) = self.get_lease(client_id) else { return Ok(()) };
+        lease.lock().mark_fence_proposed();
+        if lease.lock().unwitnessed_transaction.is_none() {
+            return Ok(());
+        }
+        // This changes nothing, and applies after the proposed commits.
+        self.leadership.propose(Command::SealSegments { client_id, end_id: SegmentId(0) }).await?;
+        self.witnesses.wait_until_recorded().await
     }
 
     /// Precedes each `Fenced`, which acknowledges the published records. The segments are freed only after that wait.
