@@ -61,7 +61,7 @@ pub use self::lock_history::{LockGrant, LockHistory, LockHistoryCommand};
 pub use self::log_index::IndexJob;
 use self::placement::{FailureDomains, MIN_GROUP_COUNT, Placement};
 pub use self::placement::{PlacementChange, StoreSpec};
-pub use self::placement::{PlacementPlanner, ReconciledEpochs};
+pub use self::placement::{PlacementPlanner, ReconciledEpochs, SharedGroups};
 pub use self::quotas::{Quota, QuotaCommand, Quotas};
 pub use self::round::{
     InputCount, MergeCommand, MergeOutput, RoundState, SpliceRecord, WorkTotals, format_node,
@@ -201,11 +201,7 @@ pub enum Command {
 impl Command {
     /// Returns an `InitializeMap` that spreads the groups over `stores`.
     pub fn plan_initial_map(stores: Vec<StoreSpec>) -> Self {
-        let group_count = placement::compute_group_count(stores.len());
-        Self::InitializeMap {
-            groups: placement::assign_groups(&stores, group_count, FailureDomains::new),
-            stores,
-        }
+        Self::InitializeMap { groups: placement::plan_initial_groups(&stores), stores }
     }
 }
 

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 pub use self::failure_domains::FailureDomains;
-pub use self::planner::{PlacementPlanner, ReconciledEpochs};
+pub use self::planner::{PlacementPlanner, ReconciledEpochs, SharedGroups};
 
 /// Also the number of groups in format versions 1 to 3.
 pub const MIN_GROUP_COUNT: usize = 256;
@@ -136,6 +136,14 @@ pub fn assign_groups(
         stores
     };
     (0..group_count).map(assign_group).collect()
+}
+
+/// Returns the stores of each group of a new cluster.
+pub fn plan_initial_groups(stores: &[StoreSpec]) -> Vec<Vec<StoreId>> {
+    let groups = assign_groups(stores, compute_group_count(stores.len()), FailureDomains::new);
+    // The command that has invalid groups is refused with the same error.
+    let Ok(placement) = Placement::new(stores.to_vec(), groups.clone(), 1) else { return groups };
+    PlacementPlanner::new(&placement, 0).separate_pairs()
 }
 
 impl Placement {

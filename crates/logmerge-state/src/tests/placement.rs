@@ -409,3 +409,74 @@ fn tolerated_failure_is_the_widest_that_leaves_every_majority() {
         assert_eq!(state.find_tolerated_failure(), expected, "hosts={hosts}, racks={racks}");
     }
 }
+
+fn count_critical_pairs(state: &ClusterState) -> usize {
+    crate::SharedGroups::new(state.cluster_map()).list_critical_pairs().len()
+}
+
+/// Returns a cluster with the map that is assigned by capacity alone.
+fn initialize_by_capacity(capacities: &[u64]) -> ClusterState {
+    let stores = (0..).zip(capacities).map(|(index, capacity)| build_store(index, *capacity)).collect();
+    let mut state = ClusterState::default();
+    state.apply_next_command(Command::InitializeMapVersion3 { stores });
+    state
+}
+
+#[test]
+fn quarter_of_the_groups_has_a_majority_without_any_two_stores() {
+    for capacities in [
+        &[8000, 8000, 4000, 4000][..],
+        &[3000, 3000, 2000, 2000],
+        &[9000, 9000, 4000, 2000],
+        &[8000, 8000, 8000, 3000],
+        &[90_000, 50_000, 1000, 1000, 1000],
+    ] {
+        let mut upgraded_state = initialize_by_capacity(capacities);
+        let full_bytes = upgraded_state.get_capacity_bytes();
+        assert_ne!(count_critical_pairs(&upgraded_state), 0, "capacities={capacities:?}");
+        run_planner(&mut upgraded_state, &[]);
+
+        let mut new_state = ClusterState::with_stores(capacities);
+        assert_eq!(count_critical_pairs(&new_state), 0, "capacities={capacities:?}");
+        run_planner(&mut new_state, &[]);
+
+        let mut grown_state = ClusterState::with_stores(&capacities[1..]);
+        let added_store = build_store(capacities.len() as u32 - 1, capacities[0]);
+        grown_state.apply_next_command(Command::RegisterStore(added_store));
+        run_planner(&mut grown_state, &[]);
+
+        for state in [upgraded_state, new_state, grown_state] {
+            let percent = 100 * state.get_capacity_bytes() / full_bytes;
+            println!("capacities={capacities:?}, percent={percent}");
+            assert!(count_critical_pairs(&state) == 0 && percent >= 75, "capacities={capacities:?}");
+        }
+    }
+}
+
+#[test]
+fn planner_converges_and_keeps_three_quarters_of_the_capacity_for_any_capacities() {
+    const CAPACITIES: [u64; 4] = [1000, 3000, 4000, 9000];
+    for number in 0..4_usize.pow(5) {
+        let mut capacities = Vec::from_iter((0..5).map(|index| CAPACITIES[number >> (2 * index) & 3]));
+        if capacities.is_sorted() {
+            capacities.truncate(4 + number % 2);
+            let mut state = initialize_by_capacity(&capacities);
+            let full_bytes = state.get_capacity_bytes();
+            run_planner(&mut state, &[]);
+            assert!(100 * state.get_capacity_bytes() >= 74 * full_bytes, "capacities={capacities:?}");
+        }
+    }
+}
+
+#[test]
+fn no_replica_moves_for_the_pair_limit_if_the_capacity_or_the_hosts_forbid_it() {
+    for mut state in [ClusterState::with_stores(&[8000, 8000, 8000, 1000]), initialize_on_hosts("abcc")] {
+        assert!(run_planner(&mut state, &[]) <= 3 && count_critical_pairs(&state) > 0);
+    }
+    let state = initialize_by_capacity(&[8000, 8000, 4000, 4000]);
+    let epochs = (0..4).map(|index| (StoreId(index), PlacementProgress::from_epoch(u64::MAX))).collect();
+    let count_moves = |required_bytes| {
+        state.create_placement_planner(required_bytes).plan_changes(&epochs, &[0; 256]).len()
+    };
+    assert_eq!((count_moves(5000), count_moves(5500)), (64, 0));
+}

@@ -12,7 +12,9 @@
 //! 5. A new replica shares a host, and then a failure domain, with as few others as the active stores allow. If those stores
 //!    are down or full, the move waits.
 //! 6. The groups split as stores are added, so that each store has many. They are never joined.
+//! 7. Two stores share at most three quarters of the groups, as far as rule 5 and their capacities allow.
 
+mod pair_limit;
 mod rebalance;
 
 use std::collections::BTreeMap;
@@ -20,6 +22,7 @@ use std::collections::BTreeMap;
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::{GroupProgress, PlacementGroup, PlacementProgress, StoreMembership};
 
+pub use self::pair_limit::SharedGroups;
 use super::failure_domains::{FailureDomains, exclude_store};
 use super::{
     Placement, PlacementChange, REPLICA_COUNT, compute_group_count, compute_load, compute_margin_percent,

@@ -6,10 +6,13 @@
 //! kinds of moves do not undo each other, and churn of less than the difference starts neither. A group counts as large only by
 //! its lasting data: short-lived data would fill another group of the same store directly after each move.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use logmerge_format::StoreId;
+use logmerge_rpc::messages::PlacementProgress;
 
+use super::pair_limit::PairLimit;
 use super::{PlacementChange, PlacementPlanner, ReconciledEpochs, exclude_store};
 
 /// A store with less than this fraction of its capacity in use is not overfull.
@@ -37,6 +40,7 @@ struct Balancer<'a> {
     overfull_fraction: f64,
     /// The stores for which no move by count was found. Searching again after each other move would take quadratic time.
     unfillable_stores: BTreeSet<StoreId>,
+    pair_limit: Option<PairLimit>,
 }
 
 impl PlacementPlanner<'_> {
@@ -64,8 +68,26 @@ impl PlacementPlanner<'_> {
             while let Some(next_move) = balancer.find_count_move() {
                 changes.push(balancer.record_move(next_move));
             }
+            while let Some(next_move) = balancer.find_pair_move() {
+                changes.push(balancer.record_move(next_move));
+            }
         }
         changes
+    }
+
+    /// Returns the stores of each group after the moves for the pair limit. The placement must have no blocks yet.
+    pub(in crate::placement) fn separate_pairs(self) -> Vec<Vec<StoreId>> {
+        let (stores, map) = (self.active_stores.clone(), &self.placement.map);
+        let mut groups = Vec::from_iter(map.groups.iter().map(|group| group.stores.clone()));
+        let epochs = stores.iter().map(|&id| (id, PlacementProgress::from_epoch(map.epoch))).collect();
+        let group_sizes = vec![0; groups.len()];
+        let mut balancer = Balancer::new(self, &stores, &epochs, &group_sizes);
+        while let Some(next_move @ Move { group_index, old_store, new_store }) = balancer.find_pair_move() {
+            balancer.record_move(next_move);
+            groups[group_index].retain(|&store_id| store_id != old_store);
+            groups[group_index].push(new_store);
+        }
+        groups
     }
 }
 
@@ -90,6 +112,7 @@ impl<'a> Balancer<'a> {
         let predicted_fraction = group_sizes.iter().sum::<u64>() as f64 / balanced_capacity_bytes as f64;
         let overfull_fraction = MIN_OVERFULL_FRACTION.max(predicted_fraction + OVERFULL_MARGIN);
         Self {
+            pair_limit: PairLimit::new(&planner),
             planner,
             epochs,
             group_sizes,
@@ -121,6 +144,51 @@ impl<'a> Balancer<'a> {
             && kept_stores
                 .iter()
                 .all(|&store_id| self.planner.has_reconciled(self.epochs, store_id, group_index))
+    }
+
+    fn list_kept_stores(&self, Move { group_index, old_store, .. }: Move) -> Vec<StoreId> {
+        exclude_store(&self.planner.placement.map.groups[group_index].stores, Some(old_store))
+    }
+
+    /// Whether the store, with `added_group_count` more groups, lowers the capacity by more than the pair limit may.
+    fn is_overloaded(&self, limit: &PairLimit, store_id: StoreId, added_group_count: u64) -> bool {
+        let PlacementPlanner { placement, group_counts, .. } = &self.planner;
+        let group_count = group_counts[&store_id] + added_group_count;
+        (placement.compute_capacity_limit(store_id, group_count, |_| 0) as f64) < limit.min_capacity_bytes
+    }
+
+    fn keeps_pair_limit(&self, candidate: Move) -> bool {
+        self.pair_limit.as_ref().is_none_or(|limit| {
+            self.is_overloaded(limit, candidate.old_store, 0)
+                || limit.shared_groups.can_join(candidate.new_store, &self.list_kept_stores(candidate))
+        })
+    }
+
+    /// Finds a move that separates two stores that share too many groups, to the least loaded store that can take it.
+    fn find_pair_move(&self) -> Option<Move> {
+        let limit = self.pair_limit.as_ref().filter(|limit| limit.has_headroom)?;
+        let pairs = limit.shared_groups.list_critical_pairs();
+        let mut candidates = Vec::new();
+        for (old_store, kept_store) in
+            pairs.into_iter().flat_map(|[first, second]| [(first, second), (second, first)])
+        {
+            let new_stores = (self.used_bytes.keys().copied()).filter(|&store_id| {
+                !self.is_overloaded(limit, store_id, 1) && self.planner.has_room(store_id)
+            });
+            candidates.extend(new_stores.map(|new_store| (old_store, kept_store, new_store)));
+        }
+        candidates.sort_by_key(|&(old_store, _, new_store)| {
+            (self.planner.get_load(new_store, 1), Reverse(self.planner.group_counts[&old_store]))
+        });
+        candidates.into_iter().find_map(|(old_store, kept_store, new_store)| {
+            let group_indexes = self.movable_groups.get(&old_store)?.iter();
+            group_indexes.map(|&group_index| Move { group_index, old_store, new_store }).find(|&candidate| {
+                let kept_stores = self.list_kept_stores(candidate);
+                kept_stores.contains(&kept_store)
+                    && limit.shared_groups.can_join(new_store, &kept_stores)
+                    && self.is_allowed(candidate, self.get_settled_fraction())
+            })
+        })
     }
 
     /// Finds the largest group of one of `old_stores` above `max_usage` that fits elsewhere, and the store that it fills least.
@@ -167,7 +235,10 @@ impl<'a> Balancer<'a> {
                     let group_indexes = self.movable_groups[&old_store].iter();
                     group_indexes.map(move |&group_index| Move { group_index, old_store, new_store })
                 })
-                .find(|&candidate| self.is_allowed(candidate, self.get_settled_fraction()));
+                .find(|&candidate| {
+                    self.is_allowed(candidate, self.get_settled_fraction())
+                        && self.keeps_pair_limit(candidate)
+                });
             unfillable_stores.extend(next_move.is_none().then_some(new_store));
             next_move
         };
@@ -178,7 +249,12 @@ impl<'a> Balancer<'a> {
         next_move
     }
 
-    fn record_move(&mut self, Move { group_index, old_store, new_store }: Move) -> PlacementChange {
+    fn record_move(&mut self, next_move: Move) -> PlacementChange {
+        let (Move { group_index, old_store, new_store }, kept_stores) =
+            (next_move, self.list_kept_stores(next_move));
+        if let Some(limit) = &mut self.pair_limit {
+            limit.shared_groups.record_move(old_store, new_store, &kept_stores);
+        }
         for (store_id, sign) in [(old_store, -1), (new_store, 1)] {
             let size_change = sign * self.group_sizes[group_index] as i64;
             self.used_bytes
