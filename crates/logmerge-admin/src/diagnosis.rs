@@ -219,8 +219,8 @@ fn describe_pending_intent_log(log: &PendingIntentLog) -> String {
     let advice = match &log.seal_error {
         Some(error) => format!(
             "It keeps its locks until the leader has published them: {error}. After a failover or a restart, all other clients \
-             can wait too, and neither a drain nor an eviction helps. Start those stores, on an empty data directory only if the disk \
-             is lost."
+             can wait too, and neither a drain nor an eviction helps. Start those stores. If two of them cannot start, and no \
+             running store's disk was replaced, restored or has lost writes, run `logmerge stores confirm-disks`."
         ),
         None => format!("If this lasts, check that it reaches the stores, or evict it. {STORE_WARNING}"),
     };

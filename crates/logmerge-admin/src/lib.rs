@@ -156,6 +156,18 @@ impl AdminClient {
         self.call_leader(ServerRequest::SetStoreMembership { store_id, membership }).await.map(drop)
     }
 
+    /// Lets the leader read a dead client's intent log from one running store. Returns before it has done so.
+    pub async fn confirm_disks(&self) -> anyhow::Result<()> {
+        let version = self.fetch_cluster_version().await?;
+        if version < Version::CONFIRMED_DISKS {
+            bail!(
+                "the upgrade is not finalized; start one of the stores instead (version={version}, required_version={})",
+                Version::CONFIRMED_DISKS
+            );
+        }
+        self.call_leader(ServerRequest::ConfirmDisks(())).await.map(drop)
+    }
+
     pub async fn list_clients(&self) -> anyhow::Result<Vec<ClientStatus>> {
         match self.call_leader(ServerRequest::ListClients).await? {
             ServerResponse::Clients(clients) => Ok(clients),

@@ -18,6 +18,7 @@ mod leaf_encoder;
 mod memory_store;
 mod merged_cursor;
 mod reader;
+mod shared_loads;
 
 pub use builder::{LeafBuilder, NodeBuilder, ParentBuilder, build_root};
 pub use cursor::Cursor;
@@ -26,3 +27,4 @@ pub use insert::{TreeOptions, insert_items};
 pub use memory_store::{BlockCounters, MemoryBlockStore};
 pub use merged_cursor::MergedCursor;
 pub use reader::NodeReader;
+pub use shared_loads::SharedLoads;

@@ -11,6 +11,8 @@ use logmerge_format::{
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 
+use crate::SharedLoads;
+
 /// Capacity is split across shards, so a small cache has only one.
 const MIN_SHARD_BYTES: usize = 16 << 20;
 const MAX_SHARD_COUNT: usize = 16;
@@ -34,13 +36,18 @@ impl Weighter<NodeRef, Node> for NodeWeighter {
     }
 }
 
+struct NodeCache {
+    nodes: Cache<NodeRef, Node, NodeWeighter, FixedState>,
+    loads: SharedLoads<NodeRef, Node, BlockError>,
+}
+
 /// Reads, verifies and caches nodes. Clones share the cache.
 ///
-/// With a cache, concurrent reads of one node wait for the first. Poll a read to completion or drop it.
+/// With a cache, concurrent reads of one node share one load.
 #[derive(Clone)]
 pub struct NodeReader {
     blocks: Arc<dyn BlockReader>,
-    cache: Option<Arc<Cache<NodeRef, Node, NodeWeighter, FixedState>>>,
+    cache: Option<Arc<NodeCache>>,
     is_cache_only: bool,
 }
 
@@ -58,9 +65,13 @@ impl NodeReader {
             .hot_allocation(HOT_SHARE)
             .build()
             .expect("all required cache options are set");
-        let cache =
+        let nodes =
             Cache::with_options(options, NodeWeighter, FixedState::default(), DefaultLifecycle::default());
-        Self { blocks, cache: Some(Arc::new(cache)), is_cache_only: false }
+        Self {
+            blocks,
+            cache: Some(Arc::new(NodeCache { nodes, loads: SharedLoads::default() })),
+            is_cache_only: false,
+        }
     }
 
     /// Returns a reader of the same cache whose reads either finish in their first poll or never do.
@@ -70,24 +81,24 @@ impl NodeReader {
 
     /// The memory that cached nodes use.
     pub fn cached_bytes(&self) -> u64 {
-        self.cache.as_ref().map_or(0, |cache| cache.weight())
+        self.cache.as_ref().map_or(0, |cache| cache.nodes.weight())
     }
 
     pub fn clear_cache(&self) {
         if let Some(cache) = &self.cache {
-            cache.clear();
+            cache.nodes.clear();
         }
     }
 
     pub(crate) fn cache_node(&self, reference: NodeRef, node: Node) {
         if let Some(cache) = &self.cache {
-            cache.insert(reference, node);
+            cache.nodes.insert(reference, node);
         }
     }
 
     pub(crate) fn evict_node(&self, reference: &NodeRef) {
         if let Some(cache) = &self.cache {
-            cache.remove(reference);
+            cache.nodes.remove(reference);
         }
     }
 
@@ -101,28 +112,33 @@ impl NodeReader {
         reference: NodeRef,
         siblings: &[Child],
     ) -> Result<Node, BlockError> {
-        if self.is_cache_only {
-            let Some(node) = self.cache.as_ref().and_then(|cache| cache.get(&reference)) else {
-                return std::future::pending().await;
-            };
+        if let Some(node) = self.cache.as_ref().and_then(|cache| cache.nodes.get(&reference)) {
             return Ok(node);
+        } else if self.is_cache_only {
+            return std::future::pending().await;
         }
-        let load = self.load_node(reference, siblings);
         match &self.cache {
-            Some(cache) => cache.get_or_insert_async(&reference, load).await,
-            None => load.await,
+            Some(cache) => cache.loads.run_load(reference, || self.load_node(reference, siblings)).await,
+            None => self.load_node(reference, siblings).await,
         }
     }
 
-    async fn load_node(&self, reference: NodeRef, siblings: &[Child]) -> Result<Node, BlockError> {
+    /// Also caches the node.
+    fn load_node(
+        &self,
+        reference: NodeRef,
+        siblings: &[Child],
+    ) -> impl Future<Output = Result<Node, BlockError>> + use<> {
         let mut total_bytes = 0;
         let readahead_blocks = siblings.iter().take(READAHEAD_LEAF_COUNT).map_while(|sibling| {
             total_bytes += sibling.node.stored_bytes;
             (total_bytes <= READAHEAD_BYTES).then_some(sibling.node.block)
         });
-        let readahead_blocks = readahead_blocks.collect();
-        let block = self.blocks.read_block_with_readahead(reference.block, readahead_blocks).await?;
-        decode_node(reference, &block)
+        let (reader, readahead_blocks) = (self.clone(), readahead_blocks.collect());
+        async move {
+            let block = reader.blocks.read_block_with_readahead(reference.block, readahead_blocks).await?;
+            decode_node(reference, &block).inspect(|node| reader.cache_node(reference, node.clone()))
+        }
     }
 
     /// Reads nodes that are used once, in few requests. Bypasses the cache.

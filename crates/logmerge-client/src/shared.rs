@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use logmerge_btree::NodeReader;
+use logmerge_btree::{NodeReader, SharedLoads};
 use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::{ClientLockMessage, ClientMessage, RequestId};
 use logmerge_rpc::{ServerClient, Transport};
@@ -49,6 +49,10 @@ pub(crate) struct Shared {
     /// Used only by commits.
     pub active_tree_nodes: NodeReader,
     pub data: Arc<DataCache>,
+    /// By the `created_tick` of their slots.
+    pub view_loads: SharedLoads<u64, (), ClientError>,
+    /// For a load that outlives the call that has started it.
+    pub weak_self: Weak<Shared>,
     pub state: StateLock,
     pub listener: RwLock<Option<Weak<dyn ClientListener>>>,
     pub page_cache: RwLock<Option<Weak<dyn crate::PageCache>>>,

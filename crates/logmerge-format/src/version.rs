@@ -34,6 +34,10 @@ impl Version {
     pub const SNAPSHOTS: Self = Self(5);
     /// A server passes on only the addresses that its own file has, and a new generation overrides those of the stores.
     pub const CONFIRMED_ADDRESSES: Self = Self(6);
+    /// An administrator may confirm the disks of restarted stores for a seal.
+    pub const CONFIRMED_DISKS: Self = Self(6);
+    /// The status lists the pairs of stores that commits depend on.
+    pub const CRITICAL_STORE_PAIRS: Self = Self(6);
     /// A discard makes the retained blocks that files reference current again.
     pub const BLOCK_REVIVAL: Self = Self(6);
     /// The commit barrier of a scan names the fenced clients too.

@@ -19,7 +19,7 @@ pub use intermediate::{combine_inputs, plan_intermediate_trees};
 pub use planner::{ParentPlan, Plan, PlanInput, PlannedTask, plan_round};
 pub use splice::{Replacement, SpliceResult, remove_subtrees, splice_parents};
 pub use task::{check_task_output, execute_task};
-pub use worker::{Worker, create_attempt_writer};
+pub use worker::{Worker, catch_merge_panic, create_attempt_writer};
 
 /// All sizes are uncompressed.
 #[derive(Clone, Copy, Debug)]

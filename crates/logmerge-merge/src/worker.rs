@@ -16,7 +16,7 @@ use logmerge_rpc::messages::{
     WorkerRequest, WorkerResponse,
 };
 use logmerge_rpc::{Role, RpcError, ServerClient, Transport};
-use logmerge_runtime::{Counter, Settings};
+use logmerge_runtime::{Counter, Executor, Settings};
 use logmerge_store::{BlockClient, SegmentAllocator, SegmentWriter};
 use parking_lot::Mutex;
 use tokio::time::sleep;
@@ -43,6 +43,7 @@ impl Worker {
             is_dedicated: transport.role() == Role::Worker,
             is_fallback: transport.role() == Role::Server,
             settings: transport.environment().settings.clone(),
+            executor: transport.environment().executor,
             blocks: BlockClient::new(transport.clone(), server.clone()),
             server,
             map_epoch: 0,
@@ -84,6 +85,7 @@ struct AttemptRunner {
     is_dedicated: bool,
     is_fallback: bool,
     settings: Arc<Settings>,
+    executor: Executor,
     server: ServerClient,
     blocks: BlockClient,
     /// Of the cluster map that was last fetched for an assignment.
@@ -174,11 +176,29 @@ impl AttemptRunner {
         let mut writer = create_attempt_writer(self.blocks.clone(), assignment.segment_id, allocator);
         let blocks = Arc::new(CountingReader { blocks: self.blocks.clone(), read_bytes: AtomicU64::new(0) });
         let options = MergeOptions::from(&*self.settings);
-        let result =
-            execute_task(&NodeReader::new(blocks.clone()), &mut writer, &assignment.task, &options).await?;
-        let writes = writer.flush().await?;
-        Ok(AttemptResult { writes, read_bytes: blocks.read_bytes.load(Ordering::Relaxed), ..result })
+        let reader = NodeReader::new(blocks.clone());
+        // Each worker has to find out which stores cannot write. That must not count as a failure of the task.
+        loop {
+            let write_output = async {
+                let result = execute_task(&reader, &mut writer, &assignment.task, &options).await?;
+                let writes = writer.flush().await?;
+                Ok(AttemptResult { writes, read_bytes: blocks.read_bytes.load(Ordering::Relaxed), ..result })
+            };
+            let result = catch_merge_panic(self.executor, write_output).await;
+            if result.is_ok() || !writer.abandon_unwritable_segments() {
+                return result;
+            }
+        }
     }
+}
+
+/// Turns a panic into an error. Otherwise the same input would abort each mount and server that it is given to next.
+pub async fn catch_merge_panic<T>(
+    executor: Executor,
+    merge: impl Future<Output = Result<T, BlockError>>,
+) -> Result<T, BlockError> {
+    let result = executor.catch_panic(merge).await;
+    result.map_err(|message| BlockError::Unavailable(format!("internal error in a merge: {message}")))?
 }
 
 /// Returns a writer that starts in the segment that its attempt was opened with, and continues in segments from

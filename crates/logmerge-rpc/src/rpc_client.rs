@@ -102,23 +102,40 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
         let send = async {
             let connection = self.get_connection().await?;
             let _order_guard = connection.sender.wait_for_capacity().await;
-            let request_id = connection.next_request_id.fetch_add(1, Ordering::Relaxed);
-            let (response_sender, response_receiver) = oneshot::channel();
-            connection.waiters.lock().insert(request_id, response_sender);
-            let pending = PendingResponse {
-                peer: self.peer.clone(),
-                _task: self.task.clone(),
-                connection: connection.clone(),
-                request_id,
-                response_receiver,
-                started_at,
-                timeout,
-            };
-            connection.sender.queue_message(&Envelope::Call { request_id, body: request })?;
-            connection.request_sent.notify_one();
-            Ok(pending)
+            self.queue_request(&connection, request, started_at, timeout)
         };
         tokio::time::timeout(timeout, send).await.map_err(|_| self.peer.create_timeout_error(timeout))?
+    }
+
+    /// Sends the small `request` once, without a timeout. It passes the requests that wait for space in the send queue, so no
+    /// other call depends on this one being polled.
+    pub async fn call_without_backpressure(&self, request: &Request) -> Result<Response, RpcError> {
+        let connection = self.get_connection().await?;
+        self.queue_request(&connection, request, Instant::now(), Duration::MAX)?.receive().await
+    }
+
+    fn queue_request(
+        &self,
+        connection: &Arc<Connection<Response>>,
+        request: &Request,
+        started_at: Instant,
+        timeout: Duration,
+    ) -> Result<PendingResponse<Response>, RpcError> {
+        let request_id = connection.next_request_id.fetch_add(1, Ordering::Relaxed);
+        let (response_sender, response_receiver) = oneshot::channel();
+        connection.waiters.lock().insert(request_id, response_sender);
+        let pending = PendingResponse {
+            peer: self.peer.clone(),
+            _task: self.task.clone(),
+            connection: connection.clone(),
+            request_id,
+            response_receiver,
+            started_at,
+            timeout,
+        };
+        connection.sender.queue_message(&Envelope::Call { request_id, body: request })?;
+        connection.request_sent.notify_one();
+        Ok(pending)
     }
 
     async fn get_connection(&self) -> Result<Arc<Connection<Response>>, RpcError> {

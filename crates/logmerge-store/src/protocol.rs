@@ -1,7 +1,9 @@
 //! Messages between block clients and stores. Every request is safe to repeat.
 
 use bytes::Bytes;
-use logmerge_format::{BlockId, BlockRef, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId, VariantSince};
+use logmerge_format::{
+    BlockId, BlockRef, FieldSince, MAX_BLOCK_BYTES, MAX_SEGMENT_BLOCKS, SegmentId, VariantSince,
+};
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
@@ -65,14 +67,21 @@ pub enum IntentRequest {
     /// Answered by `Durable`, unless the segment is sealed or its group has a higher epoch.
     Append { generation_nonce: u64, epoch: u64, block: Block },
     /// Servers only. Answered by `Sealed`.
-    Seal { generation_nonce: u64, epoch: u64, segment_id: SegmentId },
+    Seal {
+        generation_nonce: u64,
+        epoch: u64,
+        segment_id: SegmentId,
+        /// An administrator has confirmed that the stores that registered up to this epoch did so on their current disks.
+        #[serde(with = "FieldSince::<6>")]
+        confirmed_epoch: u64,
+    },
 }
 
 /// The intact blocks of an intent segment, to which the store acknowledges no more appends.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct SealedBlocks {
     pub blocks: Vec<Block>,
-    /// The store has run since the opening and has read every block, so `blocks` has all that it has acknowledged.
+    /// The store has run since the opening, or on a confirmed disk, and has read every block, so `blocks` has all that it has acknowledged.
     pub is_complete: bool,
 }
 

@@ -30,12 +30,7 @@ pub fn initialize_process(default_log_filter: &str, has_log_thread: bool) -> io:
         .log_internal_errors(false)
         .init();
 
-    // A panic means that an invariant is broken. The cluster tolerates a crash, but not a node that continues.
-    let print_panic = std::panic::take_hook();
-    std::panic::set_hook(Box::new(move |panic| {
-        print_panic(panic);
-        std::process::abort();
-    }));
+    logmerge_runtime::abort_on_uncaught_panics();
 
     let limit = getrlimit(Resource::Nofile);
     Ok(setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })?)

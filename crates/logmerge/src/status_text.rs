@@ -163,7 +163,12 @@ pub fn format_stores(status: &ClusterStatus, lists_all: bool) -> Vec<String> {
         Some(FailureScope::Store) => "survives the loss of any one store, but NOT of a host",
         None => "does NOT survive the loss of a store",
     };
-    let mut rows = vec![format_row("placement", format!("{} groups, {tolerance}", status.placement_groups))];
+    let mut placement = format!("{} groups, {tolerance}", status.placement_groups);
+    if !status.critical_store_pairs.is_empty() {
+        let pairs = status.critical_store_pairs.iter().map(|[first, second]| format!("{first} and {second}"));
+        placement += &format!("; commits stop without stores {}", Vec::from_iter(pairs).join(", or "));
+    }
+    let mut rows = vec![format_row("placement", placement)];
     let (healthy_stores, mut listed_stores): (Vec<_>, Vec<_>) = status
         .stores
         .iter()

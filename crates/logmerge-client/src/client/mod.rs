@@ -94,7 +94,7 @@ impl Client {
     /// side effects. It must not call `Client` methods.
     ///
     /// Dropping the future cancels the operation. Poll it or drop it: a suspended operation may keep other
-    /// clients from its locks for a fifth of a lease, and delay this client's operations that share its loads.
+    /// clients from its locks for a fifth of a lease.
     pub async fn run<T, E: From<ClientError>>(
         &self,
         mut body: impl FnMut(&mut Operation<'_>) -> Result<T, E>,

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use async_trait::async_trait;
 use bytes::Bytes;
 use futures::{StreamExt, stream};
+use logmerge_btree::SharedLoads;
 use logmerge_format::{
     BlockError, BlockId, BlockReader, BlockRef, CHUNK_BYTES, Chunk, DataBlock, InodeNumber, SECTION_BYTES,
 };
@@ -81,7 +82,8 @@ impl Weighter<PartId, Bytes> for BlockWeighter {
 
 pub(crate) struct DataCache {
     blocks: BlockClient,
-    cache: Cache<PartId, Bytes, BlockWeighter, BuildHasherDefault<DefaultHasher>>,
+    cache: Arc<Cache<PartId, Bytes, BlockWeighter, BuildHasherDefault<DefaultHasher>>>,
+    loads: SharedLoads<BlockRef, Bytes, BlockError>,
     readahead_queue: mpsc::Sender<BlockRef>,
     sequential_reads: Mutex<SequentialReads>,
 }
@@ -100,7 +102,13 @@ impl DataCache {
         let cache =
             Cache::with_options(options, BlockWeighter, Default::default(), DefaultLifecycle::default());
         let (readahead_queue, mut queued_blocks) = mpsc::channel(MAX_QUEUED_READAHEAD_BLOCKS);
-        let data = Arc::new(Self { blocks, cache, readahead_queue, sequential_reads: Mutex::default() });
+        let data = Arc::new(Self {
+            blocks,
+            cache: Arc::new(cache),
+            loads: SharedLoads::default(),
+            readahead_queue,
+            sequential_reads: Mutex::default(),
+        });
         let reader = data.clone();
         let task = async move {
             // The operation that needs a block reads it again and handles the error.
@@ -176,30 +184,33 @@ impl DataCache {
 
 #[async_trait]
 impl BlockReader for DataCache {
-    /// Concurrent calls for one block share one read.
     async fn read_block(&self, block: BlockRef) -> Result<Bytes, BlockError> {
-        self.cache.get_or_insert_async(&(block, None), self.blocks.read_block(block)).await
+        self.read_block_with_readahead(block, Vec::new()).await
     }
 
+    /// Concurrent calls for one block share one read.
     async fn read_block_with_readahead(
         &self,
         block: BlockRef,
         mut blocks: Vec<BlockRef>,
     ) -> Result<Bytes, BlockError> {
-        let read_blocks = async {
+        if let Some(contents) = self.get_part((block, None)) {
+            return Ok(contents);
+        }
+        let (client, cache) = (self.blocks.clone(), self.cache.clone());
+        let read_blocks = move || async move {
             // Another segment may be on other stores.
             blocks.retain(|next| {
-                next.id.segment_id == block.id.segment_id && !self.cache.contains_key(&(*next, None))
+                next.id.segment_id == block.id.segment_id && !cache.contains_key(&(*next, None))
             });
             blocks.insert(0, block);
-            let mut contents = self.blocks.read_block_prefix(&blocks).await?;
-            blocks[1..]
-                .iter()
-                .zip(contents.drain(1..))
-                .for_each(|(next, contents)| self.insert(*next, contents));
+            let mut contents = client.read_block_prefix(&blocks).await?;
+            for (block, contents) in blocks.iter().zip(&contents) {
+                cache.insert((*block, None), contents.clone());
+            }
             Ok(contents.swap_remove(0))
         };
-        self.cache.get_or_insert_async(&(block, None), read_blocks).await
+        self.loads.run_load(block, read_blocks).await
     }
 
     /// A batch is part of a scan and is used once, so it bypasses the cache.

@@ -55,7 +55,9 @@ impl Client {
             let (data, readahead) = DataCache::new(blocks.clone(), cache_bytes / 8 * 5);
             // An encoded leaf is about a tenth of a decoded one, so `data` is a second level.
             let nodes = NodeReader::with_cache(data.clone(), cache_bytes / 4);
-            let shared = Arc::new(Shared {
+            let shared = Arc::new_cyclic(|weak_self| Shared {
+                weak_self: weak_self.clone(),
+                view_loads: Default::default(),
                 cached_nodes: nodes.to_cache_only(),
                 nodes,
                 active_tree_nodes: NodeReader::with_cache(Arc::new(blocks.clone()), cache_bytes / 8),

@@ -177,13 +177,20 @@ impl Shared {
         Ok(())
     }
 
-    async fn get_slot_view<'a>(&self, slot: &'a ViewSlot) -> Result<&'a Arc<View>, ClientError> {
-        let fetch_view = || async {
-            let view = self.fetch_view(&slot.range).await?;
-            self.state.read().items.views().add_view_size(&view);
-            Ok(view)
-        };
-        slot.view.get_or_try_init(fetch_view).await
+    async fn get_slot_view<'a>(&self, slot: &'a Arc<ViewSlot>) -> Result<&'a Arc<View>, ClientError> {
+        if slot.view.get().is_none() {
+            let (shared, slot) = (self.weak_self.upgrade().ok_or(ClientError::Closed)?, slot.clone());
+            let created_tick = slot.created_tick;
+            let fill_slot = move || async move {
+                let view = shared.fetch_view(&slot.range).await?;
+                if slot.view.set(view.clone()).is_ok() {
+                    shared.state.read().items.views().add_view_size(&view);
+                }
+                Ok(())
+            };
+            self.view_loads.run_load(created_tick, fill_slot).await?;
+        }
+        Ok(slot.view.get().expect("the load has filled the slot"))
     }
 
     async fn load_and_cache_item(
@@ -199,7 +206,7 @@ impl Shared {
         Ok(value)
     }
 
-    async fn load_item(&self, key: &Key, slot: &ViewSlot) -> Result<Option<Bytes>, ClientError> {
+    async fn load_item(&self, key: &Key, slot: &Arc<ViewSlot>) -> Result<Option<Bytes>, ClientError> {
         let mut view = self.get_slot_view(slot).await?.clone();
         if ViewReader::new(&self.nodes, &view).needs_name_view(key) {
             view = self.fetch_view(&get_required_range(key)).await?;
@@ -211,7 +218,7 @@ impl Shared {
         &self,
         range: &KeyRange,
         limit: usize,
-        slot: &ViewSlot,
+        slot: &Arc<ViewSlot>,
     ) -> Result<Vec<(Key, Bytes)>, ClientError> {
         self.metrics.scans.inc();
         let items = self.read_range(self.get_slot_view(slot).await?, range, limit).await?;
@@ -224,7 +231,7 @@ impl Shared {
         &self,
         range: &mut KeyRange,
         limit: usize,
-        slot: &ViewSlot,
+        slot: &Arc<ViewSlot>,
     ) -> Result<Vec<(Key, Bytes)>, ClientError> {
         let mut reader = ViewReader::new(&self.nodes, self.get_slot_view(slot).await?);
         let Some(value) = reader.limit_chunk_range(range).await? else {

@@ -34,7 +34,7 @@ impl<'a> NameReadahead<'a> {
         }
     }
 
-    /// Must accompany each wait of the operation, since a load of the same node waits for this read.
+    /// Advances the read during a wait of the operation.
     pub async fn run_during<T>(&mut self, mut wait: impl Future<Output = T> + Unpin) -> T {
         poll_fn(|context| {
             self.0.take_if(|read| read.poll_unpin(context).is_ready());

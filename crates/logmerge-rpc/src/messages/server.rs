@@ -123,6 +123,9 @@ pub enum ServerRequest {
     /// Administrators. Asks every client to commit, and waits for a quarter of a lease. Answered by `UncommittedClients`.
     #[serde(with = "VariantSince::<5>")]
     CommitAllClients(()),
+    /// Administrators. The running stores have their current disks, so one of them may seal an intent log. Answered by `Done`.
+    #[serde(with = "VariantSince::<6>")]
+    ConfirmDisks(()),
 }
 
 /// Identifies a client even to a cluster that has been restored since, and has issued its id again.

@@ -71,6 +71,9 @@ pub struct ClusterStatus {
     pub pending_intent_logs: Vec<super::PendingIntentLog>,
     #[serde(with = "FieldSince::<5>")]
     pub silent_clients: SilentClients,
+    /// With four or more stores, each pair whose failure would stop commits.
+    #[serde(with = "FieldSince::<6>")]
+    pub critical_store_pairs: Vec<[StoreId; 2]>,
 }
 
 /// The stores that fail together, from the fewest to the most.

@@ -59,6 +59,7 @@ impl RoundRunner {
         disk: Arc<dyn Disk>,
     ) -> Self {
         let settings = transport.environment().settings.clone();
+        let executor = transport.environment().executor;
         let blocks = BlockClient::new(transport.clone(), ServerClient::new(transport));
         let leadership = witnesses.leadership.clone();
         blocks.set_generation_nonce(leadership.generation_nonce());
@@ -68,6 +69,7 @@ impl RoundRunner {
             reader: NodeReader::with_cache(Arc::new(blocks.clone()), NODE_CACHE_BYTES),
             blocks,
             options: MergeOptions::from(&*settings).main_tree,
+            executor,
         };
         let next_cut_time = Instant::now() + settings.merge_interval;
         Self { leadership, settings, disk, dispatcher, splicer, next_cut_time, last_error: Arc::default() }

@@ -6,8 +6,11 @@ use async_trait::async_trait;
 use imbl::OrdSet;
 use logmerge_btree::{NodeReader, TreeOptions};
 use logmerge_format::{AttemptId, BlockError, BlockId, SegmentId};
-use logmerge_merge::{Replacement, create_attempt_writer, remove_subtrees, splice_parents};
+use logmerge_merge::{
+    Replacement, catch_merge_panic, create_attempt_writer, remove_subtrees, splice_parents,
+};
 use logmerge_raft::Leadership;
+use logmerge_runtime::Executor;
 use logmerge_state::{SpliceRecord, WorkTotals};
 use logmerge_store::{BlockClient, SegmentAllocator};
 
@@ -23,6 +26,7 @@ pub(super) struct Splicer {
     pub blocks: BlockClient,
     pub reader: NodeReader,
     pub options: TreeOptions,
+    pub executor: Executor,
 }
 
 impl Splicer {
@@ -37,7 +41,8 @@ impl Splicer {
         let (old_root, nodes) =
             self.leadership.read(|state| (state.main_root, state.round.discarded_main_nodes.clone()));
         let (block_ids, lost_nodes) = nodes.into_iter().unzip();
-        let splice = remove_subtrees(&self.reader, &mut writer, old_root, lost_nodes, self.options).await?;
+        let removal = remove_subtrees(&self.reader, &mut writer, old_root, lost_nodes, self.options);
+        let splice = catch_merge_panic(self.executor, removal).await?;
         let record = Box::new(SpliceRecord {
             old_root,
             new_root: splice.root,
@@ -61,12 +66,27 @@ impl Splicer {
         let allocator = SpliceAllocator { witnesses: self.witnesses.clone(), attempt_id };
         let mut writer = create_attempt_writer(self.blocks.clone(), segment_id, allocator);
         let old_root = self.leadership.read(|state| state.main_root);
-        let replacements = batch.iter().map(to_replacement).collect();
         let is_pinned = |block_id| pinned_parents.contains(&block_id);
-        let splice =
-            splice_parents(&self.reader, &mut writer, old_root, replacements, &is_pinned, self.options)
+        // An error would free the results of all unspliced tasks.
+        let (splice, writes) = loop {
+            let write_parents = async {
+                let replacements = batch.iter().map(to_replacement).collect();
+                let splice = splice_parents(
+                    &self.reader,
+                    &mut writer,
+                    old_root,
+                    replacements,
+                    &is_pinned,
+                    self.options,
+                )
                 .await?;
-        let writes = writer.flush().await?;
+                Ok((splice, writer.flush().await?))
+            };
+            let result = catch_merge_panic(self.executor, write_parents).await;
+            if result.is_ok() || !writer.abandon_unwritable_segments() {
+                break result?;
+            }
+        };
         totals.add_writes(&writes);
         let results = batch.iter().flat_map(|parent| &parent.results);
         let mut record = SpliceRecord {

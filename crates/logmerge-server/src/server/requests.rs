@@ -54,6 +54,7 @@ pub(super) fn authorize_request(role: Role, request: &ServerRequest) -> Result<(
         | AssessRecovery { .. }
         | Recover { .. }
         | SetStoreMembership { .. }
+        | ConfirmDisks(())
         | ListClients
         | ListTreeKeyRanges(_)
         | DiscardNodes(_)
@@ -248,6 +249,11 @@ impl Leader {
             ServerRequest::SetStoreMembership { store_id, membership } => {
                 let result = self.set_store_membership(store_id, membership).await;
                 result.map_err(convert_not_leader)?.map_err(ServerError::Rejected)?;
+                ServerResponse::Done
+            }
+            ServerRequest::ConfirmDisks(()) => {
+                self.leadership.confirm_leadership().await.map_err(convert_not_leader)?;
+                self.sessions.confirm_disks().await;
                 ServerResponse::Done
             }
             ServerRequest::ListTreeKeyRanges(tree_id) => {

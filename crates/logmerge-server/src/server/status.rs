@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use logmerge_format::{StoreId, Version};
 use logmerge_rpc::messages::{
-    ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, ServerCondition, ServerStatus,
+    ClientStatus, ClusterStatus, MainTreeStatus, MergeStatus, REPLICA_COUNT, ServerCondition, ServerStatus,
     ShardServerStatus, SpaceStatus, StoreStatus, UnreachableHost,
 };
 use logmerge_runtime::{Environment, Gauge};
+use logmerge_state::SharedGroups;
 use tokio::time::Instant;
 
 use super::health::StoreHealth;
@@ -131,6 +132,9 @@ impl Leader {
         }
         if self.leadership.version() >= Version::LOAD_REPORTS {
             status.silent_clients = self.sessions.list_silent_clients(state);
+        }
+        if self.leadership.version() >= Version::CRITICAL_STORE_PAIRS && status.stores.len() > REPLICA_COUNT {
+            status.critical_store_pairs = SharedGroups::new(state.cluster_map()).list_critical_pairs();
         }
         status.refusals = self.sessions.list_refusals();
         for refusal in &mut status.refusals {

@@ -27,6 +27,8 @@ pub struct StoreConnection {
     recovery_probe: Mutex<Option<AbortOnDropHandle<()>>>,
     connection_probe: Mutex<Option<AbortOnDropHandle<()>>>,
     background_write_bytes: Arc<Semaphore>,
+    /// When the store last answered that it cannot write.
+    write_refusal_time: Mutex<Option<Instant>>,
 }
 
 impl StoreConnection {
@@ -37,6 +39,7 @@ impl StoreConnection {
             lease: transport.environment().settings.lease,
             recovery_probe: Mutex::new(None),
             connection_probe: Mutex::new(None),
+            write_refusal_time: Mutex::new(None),
             background_write_bytes: Arc::new(Semaphore::new(MAX_BACKGROUND_WRITE_BYTES)),
         }
     }
@@ -50,8 +53,20 @@ impl StoreConnection {
         if matches!(request, StoreRequest::Write { .. } | StoreRequest::Intent(_)) {
             self.rpc_client.require_large_requests();
         }
-        let result = self.rpc_client.call(request, Duration::MAX).await;
-        result.map_err(|error| RequestError::Unavailable(error.to_string()))?
+        let result = match request {
+            // A program may suspend a read, which would then hold up every later request.
+            StoreRequest::Read(_) | StoreRequest::ReadRange { .. } | StoreRequest::ReadMaskedLeaves(_) => {
+                self.rpc_client.call_without_backpressure(request).await
+            }
+            _ => self.rpc_client.call(request, Duration::MAX).await,
+        };
+        let result = result.map_err(|error| RequestError::Unavailable(error.to_string()))?;
+        if let (StoreRequest::Write { .. }, Err(error)) = (request, &result)
+            && !matches!(error, RequestError::StaleEpoch { .. } | RequestError::Overloaded { .. })
+        {
+            *self.write_refusal_time.lock() = Some(Instant::now());
+        }
+        result
     }
 
     /// The store stays slow until it answers an empty read promptly, so no reader pays for finding out that it still is.
@@ -87,6 +102,16 @@ impl StoreConnection {
     /// Whether the store is down or has stopped answering pings.
     pub fn is_unresponsive(&self) -> bool {
         self.is_down() || self.rpc_client.is_silent()
+    }
+
+    /// Whether the store is down, or has refused a write within a lease. A success does not count against that, since a full
+    /// disk accepts some writes. A lasting fault is renewed by the writes to the store's other groups.
+    pub fn has_failed_writes(&self) -> bool {
+        self.is_down() || self.write_refusal_time.lock().is_some_and(|time| time.elapsed() < self.lease)
+    }
+
+    pub fn is_unwritable(&self) -> bool {
+        self.is_unresponsive() || self.has_failed_writes()
     }
 
     /// Sends an empty read, unless one is pending, so that [`Self::is_down`] becomes current.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use futures::StreamExt;
@@ -69,11 +70,37 @@ impl BlockClient {
         try_join_all(appends).await.map(drop)
     }
 
+    /// Records an administrator's word that each store that has registered up to `map_epoch` did so on its current disk.
+    pub fn confirm_disks(&self, map_epoch: u64) {
+        self.0.confirmed_epoch.fetch_max(map_epoch, Ordering::SeqCst);
+    }
+
     /// Makes every later append to `segment` fail. Returns its records by block index, which include all whose append has succeeded.
-    /// That takes one store that has run since the opening and can read its blocks, or else two stores.
+    /// That takes one store that has run since the opening and can read its blocks, or else two stores. Only if those do
+    /// not answer, it relies on one store whose disk is [confirmed](Self::confirm_disks).
     pub async fn seal_intent_segment(
         &self,
         segment: &IntentSegment,
+    ) -> Result<BTreeMap<u32, Bytes>, BlockError> {
+        let result = self.seal_replicas(segment, 0).await;
+        let confirmed_epoch = self.0.confirmed_epoch.load(Ordering::SeqCst);
+        if result.is_ok() || confirmed_epoch <= segment.epoch {
+            return result;
+        }
+        self.seal_replicas(segment, confirmed_epoch).await.inspect(|records| {
+            tracing::warn!(
+                segment_id = segment.segment_id.0,
+                stores = ?segment.stores,
+                record_count = records.len(),
+                "intent segment sealed with confirmed disks"
+            )
+        })
+    }
+
+    async fn seal_replicas(
+        &self,
+        segment: &IntentSegment,
+        confirmed_epoch: u64,
     ) -> Result<BTreeMap<u32, Bytes>, BlockError> {
         let &IntentSegment { segment_id, epoch, .. } = segment;
         let placement = self.get_placement().await?;
@@ -81,6 +108,7 @@ impl BlockClient {
             generation_nonce: self.get_generation_nonce(),
             epoch,
             segment_id,
+            confirmed_epoch,
         });
         let mut seals = FuturesUnordered::new();
         for &store_id in &segment.stores {

@@ -23,6 +23,7 @@ use parking_lot::{Mutex, RwLock};
 use roaring::RoaringBitmap;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
+use tokio_util::task::AbortOnDropHandle;
 
 pub(crate) use self::connection::StoreConnection;
 pub use self::segment_writer::{SegmentAllocator, SegmentWriter};
@@ -47,10 +48,15 @@ impl Placement {
         group.has_majority(|id| self.connections.get(&id).is_some_and(|connection| !is_failed(connection)))
     }
 
-    /// Whether the group of `segment_id` has no responsive majority, while enough other groups have one.
+    /// Whether the group of `segment_id` has no writable majority, while enough other groups have one. If too few have, a
+    /// refusal may be outdated, and only unresponsive stores count.
     fn should_avoid_segment(&self, segment_id: SegmentId) -> bool {
-        let is_writable =
-            |group: &&PlacementGroup| self.has_majority(group, StoreConnection::is_unresponsive);
+        self.has_better_groups(segment_id, StoreConnection::is_unwritable)
+            || self.has_better_groups(segment_id, StoreConnection::is_unresponsive)
+    }
+
+    fn has_better_groups(&self, segment_id: SegmentId, is_failed: fn(&StoreConnection) -> bool) -> bool {
+        let is_writable = |group: &&PlacementGroup| self.has_majority(group, is_failed);
         let sampled_groups = &self.map.groups[..self.map.groups.len().min(SAMPLED_GROUP_COUNT)];
         !is_writable(&self.map.get_group(segment_id))
             && sampled_groups.iter().filter(is_writable).count() * MAX_SEGMENTS_PER_WRITABLE_SEGMENT
@@ -82,6 +88,8 @@ struct ClientState {
     /// Writes that are durable at a majority and still on their way to the other replicas.
     background_writes: Mutex<JoinSet<()>>,
     write_progress_count: AtomicU64,
+    /// See [`BlockClient::confirm_disks`].
+    confirmed_epoch: AtomicU64,
     /// No write is abandoned for mere silence before this time.
     silence_trust_time: Mutex<Instant>,
     /// The duration and the end time of the last request that returned a block.
@@ -109,6 +117,7 @@ impl BlockClient {
             started_refresh_count: AtomicU64::new(0),
             background_writes: Mutex::default(),
             write_progress_count: AtomicU64::new(0),
+            confirmed_epoch: AtomicU64::new(0),
             silence_trust_time: Mutex::new(Instant::now()),
             last_read: Mutex::default(),
             replica_seed: environment.random.generate_u64(),
@@ -239,9 +248,18 @@ impl BlockClient {
 
     /// Concurrent callers share a request, provided that it was sent after they called.
     async fn refresh_placement(&self) -> Result<Arc<Placement>, BlockError> {
+        let earlier_refresh_count = self.0.started_refresh_count.load(Ordering::SeqCst);
+        // Later callers wait for this one, which its program may suspend.
+        let task = AbortOnDropHandle::new(tokio::spawn(self.clone().request_map(earlier_refresh_count)));
+        task.await.map_err(|error| match error.try_into_panic() {
+            Ok(payload) => std::panic::resume_unwind(payload),
+            Err(error) => BlockError::Unavailable(format!("get cluster map failed: {error}")),
+        })?
+    }
+
+    async fn request_map(self, earlier_refresh_count: u64) -> Result<Arc<Placement>, BlockError> {
         let create_error =
             |detail: &str| BlockError::Unavailable(format!("get cluster map failed: {detail}"));
-        let earlier_refresh_count = self.0.started_refresh_count.load(Ordering::SeqCst);
         let refresh = async {
             let mut completed_number = self.0.completed_refresh_number.lock().await;
             if *completed_number <= earlier_refresh_count {

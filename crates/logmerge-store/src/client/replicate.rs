@@ -4,9 +4,10 @@
 //! addresses change, the batch is sent to every replica again. When only the epoch rises, the batch finishes under the
 //! old one, and the flush confirms it.
 //!
-//! A write to a group without a responsive majority is abandoned if other groups are writable. Its caller repeats the
+//! A write to a group without a writable majority is abandoned if other groups have one. Its caller repeats the
 //! commit or the merge attempt in new segments, and the writer skips those of such groups. A client's own large writes can
-//! silence a slow link, and are costly to repeat. So near those, and after an abandoned write, only failed connections count.
+//! silence a slow link, and are costly to repeat. So near those, and after an abandoned write, only failed connections and
+//! refused writes count.
 
 use std::collections::BTreeMap;
 use std::pin::pin;
@@ -43,7 +44,7 @@ enum WriteOutcome {
     ReplicasChanged,
     /// So many replicas are full or have a failing disk that the rest are no majority.
     Refused,
-    /// The group has no responsive majority, and the writer should use another segment.
+    /// The group has no writable majority, and the writer should use another segment.
     Abandoned,
     TimedOut,
 }
@@ -87,7 +88,9 @@ impl BlockClient {
                 WriteOutcome::ReplicasChanged => errors.clear(),
                 WriteOutcome::Refused => break format!("write refused (segment_id={segment_id})"),
                 WriteOutcome::Abandoned => {
-                    break format!("no majority of the placement group answers (segment_id={segment_id})");
+                    break format!(
+                        "no majority of the placement group is writable (segment_id={segment_id})"
+                    );
                 }
                 WriteOutcome::TimedOut => {
                     break format!("write timed out (segment_id={segment_id}, timeout={write_timeout:?})");
@@ -177,7 +180,7 @@ impl BlockClient {
                 self.distrust_silence(self.get_lease() / 2);
             }
             // A connection that has timed out on a slow link is made again within this delay.
-            down_time = (!placement.has_majority(group, StoreConnection::is_down))
+            down_time = (!placement.has_majority(group, StoreConnection::has_failed_writes))
                 .then(|| down_time.unwrap_or_else(Instant::now));
             let is_certain = down_time.is_some_and(|time| time.elapsed() >= self.get_lease() / 10)
                 || Instant::now() >= *self.0.silence_trust_time.lock();

@@ -173,6 +173,18 @@ impl SegmentWriter {
         self.finish_segment();
     }
 
+    /// Calls [`Self::abandon_writes`] and returns true, if a write has failed and new segments would avoid the group of an
+    /// unflushed one. The caller can then write all unflushed blocks again.
+    pub fn abandon_unwritable_segments(&mut self) -> bool {
+        let mut writes = self.unflushed.segment_writes.iter();
+        let can_retry =
+            self.is_poisoned && writes.any(|write| self.client.should_avoid_segment(write.segment_id));
+        if can_retry {
+            self.abandon_writes();
+        }
+        can_retry
+    }
+
     /// Returns the segments finished or abandoned since the last call, for `CommitRecord::sealed_segments`.
     /// Call it after `flush` or `abandon_writes`: a sealed segment accepts no more writes.
     pub fn take_finished_segments(&mut self) -> Vec<SegmentId> {

@@ -47,9 +47,9 @@ pub(super) async fn handle_request(state: &NodeState, request: IntentRequest) ->
             state.check_generation(generation_nonce)?;
             append_block(state, epoch, block).await
         }
-        IntentRequest::Seal { generation_nonce, epoch, segment_id } => {
+        IntentRequest::Seal { generation_nonce, epoch, segment_id, confirmed_epoch } => {
             state.check_generation(generation_nonce)?;
-            seal_segment(state, epoch, segment_id).await.map(StoreResponse::Sealed)
+            seal_segment(state, epoch, confirmed_epoch, segment_id).await.map(StoreResponse::Sealed)
         }
     }
 }
@@ -88,14 +88,17 @@ fn check_segment(state: &NodeState, epoch: u64, segment_id: SegmentId) -> Result
 async fn seal_segment(
     state: &NodeState,
     epoch: u64,
+    confirmed_epoch: u64,
     segment_id: SegmentId,
 ) -> Result<SealedBlocks, RequestError> {
     state.sealed_segments.lock().insert(segment_id);
-    let has_restarted = state.registration_epoch.load(Ordering::SeqCst) > epoch;
+    let registration_epoch = state.registration_epoch.load(Ordering::SeqCst);
+    let is_disk_current =
+        registration_epoch <= epoch || (registration_epoch <= confirmed_epoch && state.had_blocks_at_start);
     let read_blocks = move |storage: &BlockStorage| {
         let ids = storage
             .list_block_ids(BlockId { segment_id, block_index: 0 }, MAX_INTENT_SEGMENT_BLOCKS as usize);
-        let mut sealed = SealedBlocks { blocks: Vec::new(), is_complete: !has_restarted };
+        let mut sealed = SealedBlocks { blocks: Vec::new(), is_complete: is_disk_current };
         for id in ids.into_iter().filter(|id| id.segment_id == segment_id) {
             match storage.read_block(id) {
                 ReadResult::Found(block) => sealed.blocks.push(block),

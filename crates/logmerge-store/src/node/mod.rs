@@ -54,6 +54,8 @@ struct NodeState {
     is_registered: AtomicBool,
     /// Of the map that answered the last registration.
     registration_epoch: AtomicU64,
+    /// If not, the disk may be a replacement, whatever an administrator confirms.
+    had_blocks_at_start: bool,
     sealed_segments: Mutex<intents::SealedSegments>,
     /// The highest epoch of any map or write. It is raised before the write reaches `storage`.
     highest_epoch: AtomicU64,
@@ -184,6 +186,7 @@ async fn load_state(
         fetched_blocks: environment
             .metrics
             .register_metric("store_fetched_blocks", "Blocks copied from peers"),
+        had_blocks_at_start: storage.get_used_bytes() > 0,
         environment,
         storage,
         witness,

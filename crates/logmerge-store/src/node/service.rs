@@ -77,7 +77,7 @@ async fn handle_request(state: &NodeState, role: Role, request: StoreRequest) ->
                 let leaves = results.iter().zip(blocks);
                 leaves.map(|(result, block)| mask_leaf(&result.get_verified_contents(block)?)).collect()
             };
-            Ok(StoreResponse::MaskedLeaves(state.storage.run_blocking(mask_leaves).await))
+            Ok(StoreResponse::MaskedLeaves(state.storage.run_read(mask_leaves).await))
         }
         StoreRequest::Fetch { generation_nonce, ids } => {
             state.check_generation(generation_nonce)?;
@@ -139,7 +139,7 @@ async fn read_blocks(
         None => {
             let has_progress = Arc::new(AtomicBool::new(false));
             let job_has_progress = has_progress.clone();
-            let mut job = std::pin::pin!(state.storage.run_blocking(move |storage| {
+            let mut job = std::pin::pin!(state.storage.run_read(move |storage| {
                 let results = ids.into_iter().map(|id| storage.read_block(id));
                 results.inspect(|_| job_has_progress.store(true, Ordering::Relaxed)).collect()
             }));

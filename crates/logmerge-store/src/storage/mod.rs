@@ -48,6 +48,8 @@ pub const FIRST_BLOCK_ID: BlockId = BlockId { segment_id: SegmentId(0), block_in
 const BLOCK_FILE_NAME: &str = "blocks";
 /// The available zones that only compaction may take.
 const COMPACTION_ZONE_COUNT: usize = 1;
+/// A quarter of the runtime's blocking threads, so that writes and witness records never wait for one.
+const MAX_CONCURRENT_READS: usize = 128;
 
 struct StorageMetrics {
     written_blocks: Counter,
@@ -84,6 +86,7 @@ pub struct BlockStorage {
     /// For recovery and scrubbing, and for blocks that were found corrupt: the page cache may have an intact copy.
     uncached_file: ZoneFile,
     index: Mutex<BlockIndex>,
+    read_permits: Arc<tokio::sync::Semaphore>,
     write_queue: Mutex<WriteQueue>,
     /// `None` after `close`.
     write_appender: Mutex<Option<Appender>>,
@@ -125,6 +128,7 @@ impl BlockStorage {
             index: Mutex::new(index),
             file: open_file()?,
             uncached_file,
+            read_permits: Arc::new(tokio::sync::Semaphore::new(MAX_CONCURRENT_READS)),
             write_queue: Mutex::default(),
             write_appender: Mutex::new(Some(Appender::new(open_file()?, COMPACTION_ZONE_COUNT))),
             compaction_appender: Mutex::new(Some(Appender::new(open_file()?, 0))),
@@ -146,6 +150,19 @@ impl BlockStorage {
     ) -> T {
         let storage = self.clone();
         logmerge_runtime::run_blocking(&*self.disk, move || job(&storage)).await
+    }
+
+    /// Like [`Self::run_blocking`], for the read of a request. While it waits for its turn, dropping the future cancels `job`.
+    pub async fn run_read<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        let permit = self.read_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
+        let run_with_permit = move |storage: &Self| {
+            let _permit = permit;
+            job(storage)
+        };
+        self.run_blocking(run_with_permit).await
     }
 
     pub fn disk(&self) -> &dyn Disk {

@@ -22,9 +22,7 @@ impl BlockStorage {
         let contents = match self.file.read_cached_bytes(location.zone_index, offset, length_bytes) {
             Some(contents) => contents,
             None => self
-                .run_blocking(move |storage| {
-                    storage.file.read_bytes(location.zone_index, offset, length_bytes)
-                })
+                .run_read(move |storage| storage.file.read_bytes(location.zone_index, offset, length_bytes))
                 .await
                 .ok()?,
         };

@@ -242,3 +242,44 @@ async fn leaf_is_masked_from_version_5_and_only_if_it_matches_its_reference() {
         cluster.start_store(store_index).await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn suspended_read_delays_no_write_and_no_map_request() {
+    let cluster = Cluster::start(Settings::default()).await;
+    let block = cluster.publish_segments(1).await[0];
+    cluster.network.set_bandwidth("client", 1 << 20);
+    let mut writer = cluster.create_writer();
+    // These batches fill the send queues.
+    write_blocks(&mut writer, 12, MAX_BLOCK_BYTES).await;
+    sleep(LEASE / 1000).await;
+    let mut read = cluster.client.read_block(block);
+    let mut refresh = cluster.client.refresh_map().boxed();
+    assert!((&mut read).now_or_never().is_none() && (&mut refresh).now_or_never().is_none());
+
+    let store_ids = cluster.lock_leader().map.groups[0].stores.clone();
+    sleep(3 * LEASE).await;
+    for store_id in store_ids {
+        cluster.client.list_blocks(store_id, &[block.id.segment_id]).await.unwrap();
+    }
+    cluster.client.refresh_map().await.unwrap();
+    writer.flush().await.unwrap();
+    read.await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn reads_of_closed_connections_do_not_accumulate_at_a_slow_disk() {
+    let mut cluster = Cluster::start(Settings::default()).await;
+    let block = cluster.publish_segments(1).await[0];
+    cluster.wait_until_reconciled().await;
+    cluster.stop_store(1).await;
+    cluster.stop_store(2).await;
+    cluster.disks[0].set_latency(LEASE..=LEASE);
+    let initial_count = cluster.disks[0].get_operation_count();
+    let clients = Vec::from_iter((0..20).map(|_| cluster.create_client()));
+    let reads = clients.iter().flat_map(|client| (0..100).map(|_| client.read_block(block)));
+    tokio::time::timeout(LEASE / 2, futures::future::join_all(reads)).await.unwrap_err();
+    drop(clients);
+    sleep(20 * LEASE).await;
+    let read_count = cluster.disks[0].get_operation_count() - initial_count;
+    assert!((100..400).contains(&read_count), "read_count={read_count}");
+}

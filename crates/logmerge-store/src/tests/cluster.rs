@@ -244,6 +244,11 @@ impl Cluster {
         tokio::time::timeout(10 * LEASE, wait).await.expect("stores reconcile");
     }
 
+    /// Returns a client with connections of its own.
+    pub fn create_client(&self) -> BlockClient {
+        BlockClient::new(self.client_transport.clone(), ServerClient::new(self.client_transport.clone()))
+    }
+
     pub fn create_writer(&self) -> SegmentWriter {
         SegmentWriter::new(self.client.clone(), self.leader.clone())
     }

@@ -204,6 +204,35 @@ async fn seal_without_two_stores_needs_a_third_that_has_kept_running() {
     }
 }
 
+/// Returns with two stores of the writer's segment down, and the third.
+async fn start_with_one_store() -> (TestCluster, Writer, NodeId) {
+    let (cluster, writer, segment) =
+        start_with_records(ClusterOptions { store_count: 7, ..ClusterOptions::default() }).await;
+    let stores = Vec::from_iter(segment.stores.iter().map(|store_id| NodeId::Store(store_id.0)));
+    join_all(stores[..2].iter().map(|store| cluster.stop_node(*store))).await;
+    (cluster, writer, stores[2])
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_restarted_store_suffices_only_after_its_disk_is_confirmed() {
+    let (cluster, writer, store) = start_with_one_store().await;
+    cluster.call_leader(ServerRequest::ConfirmDisks(())).await;
+    cluster.restart_node(store).await;
+    timeout(3 * LEASE, fence_writer(&cluster, &writer)).await.unwrap_err();
+    cluster.call_leader(ServerRequest::ConfirmDisks(())).await;
+    timeout(2 * LEASE, fence_writer(&cluster, &writer)).await.unwrap();
+    writer.assert_published(&cluster, 2).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn empty_disk_cannot_be_confirmed() {
+    let (cluster, writer, store) = start_with_one_store().await;
+    replace_disk(&cluster, store).await;
+    sleep(LEASE).await;
+    cluster.call_leader(ServerRequest::ConfirmDisks(())).await;
+    timeout(3 * LEASE, fence_writer(&cluster, &writer)).await.unwrap_err();
+}
+
 /// Stops the nodes that `select_nodes` returns for the leader, at each round trip of a seal.
 async fn assert_seal_survives_crashes(select_nodes: fn(NodeId) -> Vec<NodeId>) {
     let mut outcomes = Vec::new();

@@ -31,6 +31,9 @@ enum Action {
     Remove(Target),
     /// Cancel a drain, or add a removed store again
     Activate(Target),
+    /// Read dead clients' intent logs from one store, if their other two are down. Synced changes are lost if a running store's
+    /// disk was replaced, restored or has lost writes
+    ConfirmDisks,
     /// Exit 0 if every placement group of these stores has a majority of other stores that have caught up. Changes nothing
     OkToStop {
         /// The stores' indexes
@@ -61,6 +64,12 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
         Action::Activate(Target { index }) => {
             admin.set_store_membership(StoreId(index), StoreMembership::Active).await?;
             print_line(format!("store {index} is active"))
+        }
+        Action::ConfirmDisks => {
+            admin.confirm_disks().await?;
+            print_line(
+                "the running stores' disks are confirmed; `logmerge status` lists the intent logs that remain",
+            )
         }
         Action::OkToStop { indexes } => {
             admin.check_stores_can_stop(&indexes.into_iter().map(StoreId).collect()).await?;

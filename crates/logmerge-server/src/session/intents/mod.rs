@@ -214,6 +214,14 @@ impl SessionService {
         timeout(limit, revoke_until_closed).await.ok();
     }
 
+    /// For the rest of this term, a seal may rely on one store that has started up to now. The cluster must have
+    /// `Version::CONFIRMED_DISKS`.
+    pub async fn confirm_disks(&self) {
+        let map_epoch = self.context.leadership.read_async(|state| state.cluster_map().epoch).await;
+        tracing::warn!(map_epoch, "an administrator has confirmed the disks of the running stores");
+        self.context.intents.blocks.confirm_disks(map_epoch);
+    }
+
     /// Calls `try_read` until it succeeds. From its first failure on, every segment is revoked and none is opened.
     pub async fn retry_without_intent_logs<T>(&self, mut try_read: impl FnMut() -> Option<T>) -> T {
         if let Some(output) = try_read() {
