@@ -11,3 +11,5 @@ each commit woke them all, and so each commit cost 16 million visits on the runt
 **Tests.** Both scenarios. On one loaded host, an unrelated write took over 60 s with a release build of 978bb0fa, and at most 3.7 s with a development build of the fix.
 
 **Not done.** Renewals still share the runtime's threads with operations, so other work of that size could delay them.
+
+The original script allowed 8 s, which a development build exceeded once, at a load of five times the cores. The scenario allows 40 s; 978bb0fa still fails it.

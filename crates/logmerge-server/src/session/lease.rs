@@ -13,6 +13,11 @@ use parking_lot::Mutex;
 /// Leases of silence after which a client is fenced even though nobody waits for it.
 pub(super) const SILENT_LEASE_LIMIT: u32 = 18;
 
+/// Returns the silence after which a client can be fenced. It includes a margin for clock drift.
+pub(super) fn compute_lease_timeout(lease_duration: Duration) -> Duration {
+    lease_duration + lease_duration / 10
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum LeaseState {
     Renewable,
@@ -75,9 +80,12 @@ impl Lease {
         now.saturating_sub(self.renewed_at)
     }
 
-    /// Includes a margin for clock drift.
     pub fn has_expired(&self, now: Duration) -> bool {
-        self.get_age(now) > self.duration + self.duration / 10
+        self.get_age(now) > compute_lease_timeout(self.duration)
+    }
+
+    pub fn is_renewable(&self) -> bool {
+        self.state == LeaseState::Renewable
     }
 
     pub fn mark_awaited(&mut self) {

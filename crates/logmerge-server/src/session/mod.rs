@@ -5,6 +5,7 @@ mod commit_barrier;
 mod fenced_holdings;
 mod intents;
 mod lease;
+mod outages;
 mod quotas;
 pub(crate) mod receive_progress;
 mod reference_clock;
@@ -149,10 +150,10 @@ impl Context {
         self.leases.lock().get(&client_id).cloned()
     }
 
-    fn add_client(&self, client_id: ClientId, lease_duration: Duration) {
+    fn add_client(&self, client_id: ClientId, name: String, lease_duration: Duration) {
         let lease = Arc::new(Mutex::new(Lease::new(lease_duration, self.get_time())));
         self.leases.lock().insert(client_id, lease.clone());
-        self.update_state(|state| state.add_client(client_id, lease));
+        self.update_state(|state| state.add_client(client_id, name, lease));
     }
 
     async fn register_client(
@@ -167,7 +168,7 @@ impl Context {
         let output = self.leadership.propose(command).await?;
         if let Output::Registered(client_id) = output {
             self.fenced_clients.lock().record_registration(&name);
-            self.add_client(client_id, lease);
+            self.add_client(client_id, name, lease);
         }
         Ok(output)
     }
@@ -245,9 +246,10 @@ impl Context {
         let background_awaited_clients = self.shards.list_background_awaited_clients();
         let is_silent = |lease: &Lease| lease.get_age(now) > lease.duration / 4 && !lease.has_expired(now);
         let has_silent_client = self.leases.lock().values().any(|lease| is_silent(&lease.lock()));
-        self.shards.has_silent_client.store(has_silent_client, Ordering::Relaxed);
         self.update_state(|state| {
             state.start_tick(now);
+            let has_deferred_fence = state.outages.count_deferred_clients() > 0;
+            self.shards.has_silent_client.store(has_silent_client || has_deferred_fence, Ordering::Relaxed);
             let due_ids = state.finish_tick(&awaited_clients, &background_awaited_clients, &load, tree_id);
             self.throttled_count.store(state.admission.throttled_count, Ordering::Relaxed);
             *self.space_request_time.lock() = state.admission.space_request_time;
@@ -306,7 +308,10 @@ impl SessionService {
         merge_request: Arc<Notify>,
     ) -> Self {
         let environment = server.transport.environment().clone();
-        let registered: BTreeMap<_, _> = leadership.read(|state| state.get_client_leases().collect());
+        let registered: BTreeMap<_, _> = leadership.read(|state| {
+            let clients = state.get_clients().zip(state.get_client_leases());
+            clients.map(|((client_id, name), (_, lease))| (client_id, (name.to_owned(), lease))).collect()
+        });
         let now = environment.clock.get_monotonic_time();
         let permit = SweepPermit { leader_nonce: environment.random.generate_u64(), fence_count: 0 };
         let (quota_sender, quota_events) = tokio::sync::mpsc::unbounded_channel();
@@ -341,7 +346,9 @@ impl SessionService {
             environment,
             leadership,
         });
-        registered.into_iter().for_each(|(client_id, lease)| context.add_client(client_id, lease));
+        registered
+            .into_iter()
+            .for_each(|(client_id, (name, lease))| context.add_client(client_id, name, lease));
         for (&client_id, lease) in &*context.leases.lock() {
             if context.leadership.read(|state| state.is_evicted(client_id)) {
                 lease.lock().stop_renewals();

@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 use super::admission::{Admission, ClusterLoad, CreditRequest};
 use super::commit_barrier::CommitBarriers;
 use super::lease::{SILENT_LEASE_LIMIT, SharedLease};
+use super::outages::{ClientObservation, Deferral, Outages};
 use super::quotas::QuotaEvent;
 use super::store_partitions::StorePartitions;
 use super::sweeps::SweepSchedule;
@@ -71,6 +72,7 @@ impl ShardWait {
 }
 
 struct ClientState {
+    name: String,
     lease: SharedLease,
     stream_number: Option<u64>,
     /// Bounded by the client's unanswered requests .
@@ -124,6 +126,7 @@ pub(super) struct SoftState {
     unreported_ids: BTreeSet<ClientId>,
     pub advisory: AdvisoryTable,
     pub admission: Admission,
+    pub outages: Outages,
     pub store_partitions: StorePartitions,
     announced_tree_id: TreeId,
     advanced_at: Duration,
@@ -159,6 +162,7 @@ impl SoftState {
             unreported_ids: registered,
             advisory: AdvisoryTable::default(),
             admission,
+            outages: Outages::default(),
             store_partitions: StorePartitions::default(),
             announced_tree_id: TreeId::default(),
             advanced_at: now,
@@ -170,11 +174,12 @@ impl SoftState {
         }
     }
 
-    pub fn add_client(&mut self, client_id: ClientId, lease: SharedLease) {
+    pub fn add_client(&mut self, client_id: ClientId, name: String, lease: SharedLease) {
         self.shortest_lease = self.shortest_lease.min(lease.lock().duration);
         self.clients.insert(
             client_id,
             ClientState {
+                name,
                 lease,
                 stream_number: None,
                 outgoing: None,
@@ -446,6 +451,30 @@ impl SoftState {
             self.clients.values().for_each(|client| client.lease.lock().extend_after_pause(now));
             self.restart_deadlines(now, |_| true);
         }
+        self.update_outages(now);
+    }
+
+    fn update_outages(&mut self, now: Duration) {
+        let clients = self.clients.iter().filter_map(|(&client_id, client)| {
+            let lease = client.lease.lock();
+            lease.is_renewable().then(|| ClientObservation {
+                client_id,
+                name: &client.name,
+                lease_duration: lease.duration,
+                renewal_time: now.saturating_sub(lease.get_age(now)),
+                is_disconnected: client.outgoing.is_some() && !client.is_connected(),
+            })
+        });
+        let had_deferrals = self.outages.count_deferred_clients() > 0;
+        self.outages.update_deferrals(now, &Vec::from_iter(clients));
+        let client_count = self.outages.count_deferred_clients();
+        if had_deferrals != (client_count > 0) {
+            tracing::warn!(client_count, "deferring the fences of the clients that went silent together");
+        }
+        // A client that returns needs its full time, and any other may be waiting for that one.
+        if client_count > 0 || self.outages.has_recovering_clients() {
+            self.restart_deadlines(now, |_| true);
+        }
     }
 
     /// Runs the timers, and returns the clients whose fence the caller must propose.
@@ -530,7 +559,14 @@ impl SoftState {
             let mut lease = client.lease.lock();
             lease.check_revocation_deadline(now, revocation_time);
             let is_report_awaited = are_reports_awaited && self.unreported_ids.contains(&client_id);
-            if lease.is_fence_due(now, is_report_awaited || revocation_time.or(barrier_start_time).is_some())
+            let is_deferred = match self.outages.get_deferral(client_id) {
+                Deferral::None => false,
+                Deferral::ClientWaits => quota_time.or(barrier_start_time).is_none(),
+                Deferral::AllWaits => true,
+            };
+            if !is_deferred
+                && lease
+                    .is_fence_due(now, is_report_awaited || revocation_time.or(barrier_start_time).is_some())
             {
                 lease.mark_fence_proposed();
                 self.sweeps.record_fence(client_id, now.saturating_sub(lease.get_age(now)));

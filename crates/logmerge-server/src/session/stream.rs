@@ -356,6 +356,8 @@ impl<'a> Stream<'a> {
             ClientMessage::Process(ClientProcessMessage::FinishRejoin) => {
                 context.finish_rejoin(client_id).await
             }
+            // Its connections are still returning after its own outage, which is no fault of that host.
+            ClientMessage::HostUnreachable(_) if context.state.lock().outages.is_recovering(client_id) => {}
             ClientMessage::HostUnreachable(host_id) => {
                 // Other clients may not have detected the fault yet, and the next host may be unreachable too.
                 // A complaint is repeated while it has no effect, and must not then postpone the fence of a stuck client.
