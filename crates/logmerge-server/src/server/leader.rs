@@ -141,6 +141,7 @@ impl Leader {
             report.store_id,
             report.wall_time_nanos,
             state.cluster_map().store_addresses.len(),
+            state.max_time(),
         );
         let ledger_version = state.ledger.version();
         let mut stores = self.store_health.lock();

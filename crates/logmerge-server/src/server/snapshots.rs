@@ -93,11 +93,14 @@ impl SnapshotJobs {
     }
 }
 
-/// Returns the time from `now` to the schedule's next snapshot.
-fn compute_delay(ScheduleState { schedule, last_creation_time }: ScheduleState, now: HybridTime) -> Duration {
+/// Returns the time from `now` to the schedule's next snapshot. `latest_now` is the time by the fastest clock that counts.
+fn compute_delay(
+    ScheduleState { schedule, last_creation_time }: ScheduleState,
+    (now, latest_now): (HybridTime, HybridTime),
+) -> Duration {
     let interval_nanos = schedule.interval.as_nanos() as u64;
     // A time that is far in the future is from a clock that has been corrected since.
-    let last_time = last_creation_time.filter(|time| *time <= now.saturating_add(interval_nanos));
+    let last_time = last_creation_time.filter(|time| *time <= latest_now.saturating_add(interval_nanos));
     let due_time = last_time.map_or(now, |time| (time / interval_nanos + 1).saturating_mul(interval_nanos));
     Duration::from_nanos(due_time.saturating_sub(now))
 }
@@ -312,7 +315,7 @@ impl Leader {
             }
             jobs.schedule_errors.lock().retain(|name, _| schedules.contains_key(name));
             retry_times.retain(|_, time| *time > Instant::now());
-            let now = self.sessions.reference_clock().get_wall_time();
+            let now = self.sessions.reference_clock().get_time_range();
             let delays = schedules.iter().map(|(name, state)| {
                 let retry_delay = retry_times.get(name).map_or(Duration::ZERO, |time| *time - Instant::now());
                 (compute_delay(*state, now).max(retry_delay), state.last_creation_time, name)
@@ -402,8 +405,8 @@ mod tests {
             (Some(6000), 610, 0),
         ] {
             let last_creation_time = last_seconds.map(|seconds| seconds * 1_000_000_000);
-            let delay =
-                compute_delay(ScheduleState { schedule, last_creation_time }, now_seconds * 1_000_000_000);
+            let now = now_seconds * 1_000_000_000;
+            let delay = compute_delay(ScheduleState { schedule, last_creation_time }, (now, now));
             assert_eq!(delay, Duration::from_secs(expected_seconds), "last_seconds={last_seconds:?}");
         }
     }
