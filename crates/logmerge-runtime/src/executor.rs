@@ -66,6 +66,21 @@ impl Executor {
     }
 }
 
+/// Makes `spawn_blocking` on the current runtime queue its job at a limit of threads, until this future is dropped.
+///
+/// Tokio panics instead if its pool has no thread, so one job waits here. A periodic job keeps a second thread alive, and after the
+/// limit it creates the thread that takes the queued jobs.
+pub async fn reserve_blocking_threads() {
+    /// Less than the 10 s after which an idle thread of the pool exits.
+    const JOB_INTERVAL: Duration = Duration::from_secs(2);
+    let (_sender, receiver) = std::sync::mpsc::channel::<()>();
+    tokio::task::spawn_blocking(move || receiver.recv());
+    loop {
+        tokio::task::spawn_blocking(|| ());
+        tokio::time::sleep(JOB_INTERVAL).await;
+    }
+}
+
 /// A thread with its own task queue, sockets and timers, which no other thread's tasks delay. Dropping it cancels its
 /// tasks, except in a simulation.
 pub struct TaskThread {

@@ -31,10 +31,13 @@ pub(crate) struct Resolver(Mutex<HashMap<String, Lookup>>);
 impl Lookup {
     fn start(address: String, previous_result: Result<Addresses, String>) -> Self {
         let (sender, result) = watch::channel(previous_result);
-        tokio::task::spawn_blocking(move || match address.to_socket_addrs() {
-            Ok(addresses) => drop(sender.send_replace(Ok(addresses.collect()))),
-            Err(error) if sender.borrow().is_err() => drop(sender.send_replace(Err(error.to_string()))),
-            Err(_) => {}
+        // A thread that cannot be created counts as a failed lookup.
+        let _ = std::thread::Builder::new().name("resolver".into()).spawn(move || {
+            match address.to_socket_addrs() {
+                Ok(addresses) => drop(sender.send_replace(Ok(addresses.collect()))),
+                Err(error) if sender.borrow().is_err() => drop(sender.send_replace(Err(error.to_string()))),
+                Err(_) => {}
+            }
         });
         Self { start_time: Instant::now(), result }
     }

@@ -177,6 +177,7 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
     let runtime =
         tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
     let result = runtime.block_on(async {
+        tokio::spawn(logmerge_runtime::reserve_blocking_threads());
         if command.is_node() {
             process::ignore_hangups()?;
         }

@@ -34,7 +34,7 @@ use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::mount::{FsPickFlags, fsconfig_reconfigure, fspick};
 use tokio::runtime::Handle;
 
-use crate::linux::blocking::spawn_unqueued;
+use crate::linux::blocking::{spawn_thread, spawn_unqueued};
 use crate::linux::convert::{from_node_id, to_fuse_attributes};
 use crate::own_mount::dentry_paths::enter_root;
 
@@ -78,23 +78,26 @@ pub fn identify_file(directory: impl AsFd, path: impl AsRef<Path>) -> Option<((u
 /// Runs `system_calls`, which access this process's own mount and use no inherited descriptor, on a new thread. The thread
 /// gives up its descriptors first: if the process were killed during a call, it would otherwise keep `/dev/fuse` open
 /// and wait for its own request forever. Must not be polled on a FUSE thread, whose scheduling policy would be inherited.
-/// `system_calls` must wake no task, since that writes to a descriptor.
+/// `system_calls` must wake no task, since that writes to a descriptor. Waits while no thread can be created.
 pub async fn run_without_descriptors<T: Send + 'static>(
     system_calls: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
-    spawn_unqueued(|| call_without_descriptors(system_calls)).await.ok()?
+    // Pool threads that each waited to create a second thread could use up the limit.
+    let thread = spawn_thread(|| close_descriptors_and_call(system_calls)).await;
+    spawn_unqueued(|| thread.join().ok()?).await.ok()?
 }
 
-/// The blocking form of [`run_without_descriptors`].
+/// The blocking form of [`run_without_descriptors`]. Returns `None` if no thread can be created.
 pub fn call_without_descriptors<T: Send + 'static>(
     system_calls: impl FnOnce() -> T + Send + 'static,
 ) -> Option<T> {
-    let run_thread = move || {
-        // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
-        (unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0)
-            .then(system_calls)
-    };
-    std::thread::Builder::new().spawn(run_thread).ok()?.join().ok()?
+    std::thread::Builder::new().spawn(|| close_descriptors_and_call(system_calls)).ok()?.join().ok()?
+}
+
+fn close_descriptors_and_call<T>(system_calls: impl FnOnce() -> T) -> Option<T> {
+    // SAFETY: `CLOSE_RANGE_UNSHARE` closes the descriptors only for this thread, which uses none of them.
+    (unsafe { libc::syscall(libc::SYS_close_range, 3u32, u32::MAX, libc::CLOSE_RANGE_UNSHARE) } == 0)
+        .then(system_calls)
 }
 
 pub fn send_alias_directory(reply: ReplyEntry) {

@@ -16,6 +16,7 @@ use rustix::thread::{CpuSet, sched_getcpu, sched_setaffinity};
 
 use super::OwnMount;
 use super::mount_paths::list_paths;
+use crate::linux::blocking::spawn_thread;
 
 /// `MADV_PAGEOUT` skips a page in another CPU's LRU batch, which the `POSIX_FADV_DONTNEED` of the first pass drains.
 const PASS_COUNT: usize = 2;
@@ -24,10 +25,11 @@ impl OwnMount {
     pub async fn evict_pages(self: &Arc<Self>) {
         let (own_mount, (sender, receiver)) = (self.clone(), tokio::sync::oneshot::channel());
         // A read of another process's mappings can block, and the runtime's shutdown would wait for a thread of its pool.
-        let _ = std::thread::Builder::new().spawn(move || {
+        spawn_thread(move || {
             own_mount.evict_pages_blocking();
             sender.send(())
-        });
+        })
+        .await;
         let _ = receiver.await;
     }
 

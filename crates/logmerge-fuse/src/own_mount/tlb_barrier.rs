@@ -21,6 +21,7 @@ use parking_lot::Mutex;
 use rustix::fs::Advice;
 use tokio::process::{ChildStdin, ChildStdout, Command};
 
+use crate::linux::blocking::spawn_child;
 use crate::linux::own_executable::build_own_command;
 use crate::own_mount::OwnMount;
 
@@ -123,7 +124,7 @@ impl BarrierProcesses {
         let idle_process = self.0.lock().pop_back();
         let process = match idle_process {
             Some((process, _)) => process,
-            None => tokio::task::spawn_blocking(BarrierProcess::spawn).await??,
+            None => spawn_child(BarrierProcess::spawn).await?,
         };
         let errno = process.run_command(&own_mount, inode, command).await?;
         self.0.lock().push_back((process, Instant::now()));

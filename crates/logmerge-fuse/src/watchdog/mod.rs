@@ -16,6 +16,7 @@ mod child;
 mod memory;
 mod pages;
 mod process;
+mod spare_threads;
 mod supervisor;
 mod timer;
 pub mod ttls;

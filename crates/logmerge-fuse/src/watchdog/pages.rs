@@ -7,8 +7,8 @@
 //! notification returns. Tokio's blocking pool would add a thread whenever the others are merely waiting for a core.
 
 use std::ops::Range;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Weak};
 
 use logmerge_adapter::port::{POLL_INTERVAL, UNBOUNDED_BYTES};
@@ -18,6 +18,7 @@ use tokio::sync::Semaphore;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::child::DEVICE;
+use super::spare_threads::try_start_job;
 use crate::linux::notifications::{BlockingDetector, drop_pages};
 
 /// Each locked or modified page blocks one until the mount process answers.
@@ -62,14 +63,17 @@ impl Drop for BlockedNotification {
 pub struct PageInvalidation {
     task: AbortOnDropHandle<()>,
     blocked_counts: Arc<BlockedCounts>,
+    /// Ranges are queued, but every worker is blocked and no other can start.
+    is_stalled: Arc<AtomicBool>,
 }
 
 impl PageInvalidation {
     pub fn start(files: impl Iterator<Item = CachedFile>) -> Self {
         let blocked_counts = Arc::<BlockedCounts>::default();
         let queue = Arc::new(Mutex::new(files.map(|file| (file, 0..UNBOUNDED_BYTES)).collect()));
-        let task = tokio::spawn(drop_unlocked_pages(queue, blocked_counts.clone()));
-        Self { task: AbortOnDropHandle::new(task), blocked_counts }
+        let is_stalled = Arc::<AtomicBool>::default();
+        let task = tokio::spawn(drop_unlocked_pages(queue, blocked_counts.clone(), is_stalled.clone()));
+        Self { task: AbortOnDropHandle::new(task), blocked_counts, is_stalled }
     }
 
     pub fn count_blocked_notifications(&self) -> usize {
@@ -79,6 +83,7 @@ impl PageInvalidation {
     /// Whether readable pages may remain until the mount process answers requests.
     pub fn needs_replies(&self) -> bool {
         self.blocked_counts[1].load(SeqCst) > 0
+            || self.is_stalled.load(SeqCst)
             || self.count_blocked_notifications() > MAX_TOLERATED_NOTIFICATIONS
     }
 
@@ -111,7 +116,7 @@ impl Worker {
             worker.send_notifications(&queue);
             drop(permit);
         };
-        std::thread::Builder::new().name("page-worker".into()).spawn(run_thread).ok().map(|_| reference)
+        try_start_job("page-worker", run_thread).then_some(reference)
     }
 
     fn send_notifications(&self, queue: &Weak<RangeQueue>) {
@@ -155,17 +160,23 @@ pub async fn wait_for_workers() {
 }
 
 /// A notification stops at the first page that blocks it. Its range is then divided, until each blocked part is one page.
-async fn drop_unlocked_pages(queue: Arc<RangeQueue>, blocked_counts: Arc<BlockedCounts>) {
+async fn drop_unlocked_pages(
+    queue: Arc<RangeQueue>,
+    blocked_counts: Arc<BlockedCounts>,
+    is_stalled: Arc<AtomicBool>,
+) {
     let mut running_workers = Vec::new();
     while !running_workers.is_empty() || !queue.lock().is_empty() {
         let missing_count = queue.lock().len().min(MAX_RUNNING_WORKER_COUNT - running_workers.len());
         let attempts = (0..missing_count).take_while(|_| !queue.lock().is_empty());
         running_workers.extend(attempts.map_while(|_| Worker::start(Arc::downgrade(&queue))));
+        is_stalled.store(running_workers.is_empty() && !queue.lock().is_empty(), SeqCst);
         tokio::time::sleep(POLL_INTERVAL).await;
         running_workers.retain(|worker| {
             worker.upgrade().is_some_and(|worker| !worker.split_if_blocked(&queue, &blocked_counts))
         });
     }
+    is_stalled.store(false, SeqCst);
 }
 
 /// Returns no parts for one page. The parts of a whole file double in length, since its size is unknown.

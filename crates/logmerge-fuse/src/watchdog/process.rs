@@ -17,6 +17,7 @@ use super::abort::{ABORT_PROCESS_NAME, open_abort_file, run_abort_process};
 use super::child::{DEVICE, PARENT_EXIT_SIGNAL, build_signal_set, detach_from_signals, wait_for_exit};
 use super::memory::{SharedMemory, SharedState, Slot, read_clock};
 use super::pages::{CachedFile, PageInvalidation, wait_for_workers};
+use super::spare_threads::{start_spare_threads, try_start_job};
 use super::timer::ExpiryTimer;
 use super::ttls::{end_ttls, invalidate_ttls};
 use super::{MARGINS_PER_LEASE, POLLS_PER_LEASE};
@@ -55,12 +56,14 @@ pub fn run_watchdog(report_exit: impl AsyncFnOnce(ClientRegistration)) -> io::Re
     let mount_process = open_mount_process(state);
     let parent_exit = CancellationToken::new();
     let exit_guard = parent_exit.clone().drop_guard();
+    start_spare_threads()?;
     std::thread::spawn(|| exit_with_connection(state));
     std::thread::spawn(move || {
         // SAFETY: both pointers are valid.
         unsafe { libc::sigwait(&build_signal_set(&[PARENT_EXIT_SIGNAL]), &mut 0) };
+        // Before the invalidation can occupy the spare threads.
+        try_start_job("resend", || resend_requests(state.get_lease() / POLLS_PER_LEASE));
         drop(exit_guard);
-        let _ = std::thread::Builder::new().spawn(|| resend_requests(state.get_lease() / POLLS_PER_LEASE));
         fail_requests();
     });
     runtime
@@ -274,6 +277,9 @@ async fn invalidate_after_exit(state: &SharedState) {
     raise_sizes(state);
     let _ =
         timeout(state.get_lease() / 4, wait_until(POLL_INTERVAL, || pages.has_reached_every_page())).await;
+    // No other process would drop the remaining pages.
+    wait_until(POLL_INTERVAL, || pages.has_reached_every_page() || pages.count_blocked_notifications() > 0)
+        .await;
     // Without `resend_requests`, only an abort ends the requests that block notifications. Those keep the file system
     // mounted, so if one remains, the device number was not reused when the file was opened.
     if let Ok(mut abort_file) = open_abort_file(state.get_device())
