@@ -42,7 +42,7 @@ impl Cursors {
             first_pass_count: None,
             last_branch: None,
         };
-        cursors.restart_log(DOT_ENTRY_COUNT, &[OsStr::new("")]);
+        cursors.clear_log();
         cursors
     }
 
@@ -51,8 +51,31 @@ impl Cursors {
             *log = SpillLog::new(log.account.clone());
         }
         (self.offsets, self.first_pass_count, self.last_branch) = (first_offset..first_offset, None, None);
-        // A failure leaves the batch in memory until the next restart.
-        self.boundaries.append_bytes(&0u64.to_ne_bytes()).and(self.append_names(batch)).ok();
+        self.boundaries.append_bytes(&0u64.to_ne_bytes());
+        self.append_names(batch);
+    }
+
+    /// Whether the methods that read or discard the log, and a drop, can block.
+    pub fn uses_file(&self) -> bool {
+        self.names.uses_file() || self.boundaries.uses_file()
+    }
+
+    /// Whether `spill_batch` must follow the `record_batch` that has returned `offsets`.
+    pub fn needs_spill(&self, offsets: &Range<u64>) -> bool {
+        !offsets.is_empty()
+            && offsets.end == self.offsets.end
+            && (self.names.needs_spill() || self.boundaries.needs_spill())
+    }
+
+    /// Can block. `offsets` is the result of `record_batch`, and `cursor` precedes `batch`.
+    pub fn spill_batch(&mut self, offsets: &Range<u64>, cursor: &OsStr, batch: &[&OsStr]) {
+        if let Err(error) = self.names.spill_tail().and(self.boundaries.spill_tail()) {
+            // A lack of space must not fail a sequential listing. The batch stays in memory until the next restart.
+            if self.offsets.start == DOT_ENTRY_COUNT {
+                tracing::warn!(%error, uid = self.names.account.uid, "writing a temporary file failed; seekdir to earlier offsets will fail");
+            }
+            self.restart_log(offsets.start - 1, &[&[cursor], batch].concat());
+        }
     }
 
     /// Lowers `count` to what `record_batch` can keep.
@@ -73,8 +96,12 @@ impl Cursors {
         if self.offsets.start > DOT_ENTRY_COUNT
             || count >= MIN_DISCARDED_COUNT && count > 2 * *self.first_pass_count.get_or_insert(count)
         {
-            self.restart_log(DOT_ENTRY_COUNT, &[OsStr::new("")]);
+            self.clear_log();
         }
+    }
+
+    pub fn clear_log(&mut self) {
+        self.restart_log(DOT_ENTRY_COUNT, &[OsStr::new("")]);
     }
 
     /// `None` if the log does not have `offset`.
@@ -82,9 +109,9 @@ impl Cursors {
         Ok(self.read_names(offset, 1)?.pop())
     }
 
-    /// Records that `batch` follows `offset`, whose cursor is `cursor`. Returns the offsets after each name of a nonempty
+    /// Records that `batch` follows `offset`. Returns the offsets after each name of a nonempty
     /// prefix of `batch`.
-    pub fn record_batch(&mut self, offset: u64, cursor: &OsStr, batch: &[&OsStr]) -> io::Result<Range<u64>> {
+    pub fn record_batch(&mut self, offset: u64, batch: &[&OsStr]) -> io::Result<Range<u64>> {
         let branch = self.last_branch.filter(|branch| branch.0 == offset).map(|branch| branch.1);
         let mut equal_count = 0;
         for first_offset in [offset + 1].into_iter().chain(branch) {
@@ -100,13 +127,7 @@ impl Cursors {
         if first_offset != offset + 1 {
             self.last_branch = Some((offset, first_offset));
         }
-        if let Err(error) = self.append_names(&batch[equal_count..]) {
-            // A lack of space must not fail a sequential listing.
-            if self.offsets.start == DOT_ENTRY_COUNT {
-                tracing::warn!(%error, uid = self.names.account.uid, "writing a temporary file failed; seekdir to earlier offsets will fail");
-            }
-            self.restart_log(first_offset - 1, &[&[cursor], batch].concat());
-        }
+        self.append_names(&batch[equal_count..]);
         Ok(first_offset..self.offsets.end)
     }
 
@@ -127,14 +148,15 @@ impl Cursors {
             .collect())
     }
 
-    fn append_names(&mut self, batch: &[&OsStr]) -> io::Result<()> {
+    fn append_names(&mut self, batch: &[&OsStr]) {
         let (start, mut names, mut boundaries) = (self.names.size_bytes(), Vec::new(), Vec::new());
         for name in batch {
             names.extend_from_slice(name.as_bytes());
             boundaries.extend((start + names.len() as u64).to_ne_bytes());
         }
         self.offsets.end += batch.len() as u64;
-        self.names.append_bytes(&names).and(self.boundaries.append_bytes(&boundaries))
+        self.names.append_bytes(&names);
+        self.boundaries.append_bytes(&boundaries);
     }
 }
 
@@ -155,7 +177,12 @@ mod tests {
         cursors.record_rewind();
         names.fold(DOT_ENTRY_COUNT, |offset, number| {
             let cursor = cursors.get_cursor(offset).unwrap().unwrap();
-            cursors.record_batch(offset, &cursor, &[format!("{number:0200}").as_ref()]).unwrap().start
+            let name = format!("{number:0200}");
+            let offsets = cursors.record_batch(offset, &[name.as_ref()]).unwrap();
+            if cursors.needs_spill(&offsets) {
+                cursors.spill_batch(&offsets, &cursor, &[name.as_ref()]);
+            }
+            offsets.start
         })
     }
 
@@ -187,8 +214,8 @@ mod tests {
     fn repeated_seeks_after_one_change_do_not_extend_the_log() {
         let mut cursors = create_cursors(TEMPORARY_DIRECTORY, 2 << 20);
         let names = ["a", "b", "c"].map(OsStr::new);
-        assert_eq!(cursors.record_batch(2, "".as_ref(), &names).unwrap(), 3..6);
-        (0..3).for_each(|_| assert_eq!(cursors.record_batch(2, "".as_ref(), &names[1..]).unwrap(), 6..8));
+        assert_eq!(cursors.record_batch(2, &names).unwrap(), 3..6);
+        (0..3).for_each(|_| assert_eq!(cursors.record_batch(2, &names[1..]).unwrap(), 6..8));
     }
 
     #[test]

@@ -10,10 +10,11 @@ use logmerge_client::{ListingState, LockMode, Operation};
 use logmerge_format::{InodeNumber, Key, KeyKind, KeyRange};
 use parking_lot::Mutex;
 
-use crate::cursors::{Cursors, DOT_ENTRY_COUNT};
+use crate::cursors::DOT_ENTRY_COUNT;
 use crate::error::ensure;
 use crate::inode::{Entry, Inode};
 use crate::spill_log::{Reservation, SpillAccount};
+use crate::stream_cursors::StreamCursors;
 use crate::xattr::extract_name;
 use crate::{Attributes, DirectoryEntry, Error, FileSystem, FileType, InodePin, Result};
 
@@ -84,7 +85,11 @@ impl FileSystem {
         Ok(Directory {
             file_system: self.clone(),
             pin: InodePin::new(self, inode),
-            cursors: Mutex::new(Cursors::new(self.get_spill_account())),
+            cursors: StreamCursors::new(
+                self.get_spill_account(),
+                self.environment().executor,
+                self.shared.runtime.clone(),
+            ),
             listing_state: Mutex::default(),
             next_offsets: Mutex::default(),
             readahead: Mutex::default(),
@@ -130,7 +135,7 @@ fn convert_cursor_error(error: std::io::Error) -> Error {
 pub struct Directory {
     file_system: FileSystem,
     pin: InodePin,
-    cursors: Mutex<Cursors>,
+    cursors: StreamCursors,
     listing_state: Mutex<ListingState>,
     /// The offsets that continue the listing: those of the last entries returned, of which the caller may use only some.
     next_offsets: Mutex<Range<u64>>,
@@ -162,7 +167,7 @@ impl Directory {
             *self.readahead.lock() = None;
         }
         if offset < DOT_ENTRY_COUNT {
-            self.cursors.lock().record_rewind();
+            self.cursors.record_rewind().await.map_err(convert_cursor_error)?;
             let dot_entries = [(".", directory, 1), ("..", self.file_system.get_parent(directory).await?, 2)];
             for (name, inode, next_offset) in dot_entries.into_iter().skip(offset as usize).take(limit) {
                 entries.push((
@@ -172,9 +177,12 @@ impl Directory {
             }
         }
         // An offset that this stream has not returned counts entries.
-        let get_last_offset = || self.cursors.lock().last_offset();
-        while get_last_offset() < offset {
-            if self.read_batch(get_last_offset(), LIST_BATCH_COUNT).await?.is_empty() {
+        loop {
+            let last_offset = self.cursors.lock_cursors().await.last_offset();
+            if last_offset >= offset {
+                break;
+            }
+            if self.read_batch(last_offset, LIST_BATCH_COUNT).await?.is_empty() {
                 return Ok(entries);
             }
         }
@@ -183,16 +191,16 @@ impl Directory {
     }
 
     async fn read_batch(&self, offset: u64, limit: usize) -> Result<Vec<(DirectoryEntry, u64)>> {
-        let cursor = self.cursors.lock().get_cursor(offset).map_err(convert_cursor_error)?;
+        let cursor = self.cursors.get_cursor(offset).await.map_err(convert_cursor_error)?;
         let cursor = cursor.ok_or_else(|| {
             Error::new(libc::EINVAL, format!("directory offset was discarded (offset={offset})"))
         })?;
         let after_name = (!cursor.is_empty()).then_some(cursor.as_os_str());
-        let limit = self.cursors.lock().limit_batch_count(limit);
+        let limit = self.cursors.lock_cursors().await.limit_batch_count(limit);
         let entries = self.list_entries(after_name, limit).await?;
         let names: Vec<_> = entries.iter().map(|entry| entry.name.as_os_str()).collect();
         let offsets =
-            self.cursors.lock().record_batch(offset, &cursor, &names).map_err(convert_cursor_error)?;
+            self.cursors.record_batch(offset, &cursor, &names).await.map_err(convert_cursor_error)?;
         *self.next_offsets.lock() = offsets.clone();
         Ok(entries.into_iter().zip(offsets).collect())
     }

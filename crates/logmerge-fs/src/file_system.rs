@@ -135,6 +135,7 @@ pub(crate) struct Shared {
     fenced_opens: FencedOpens,
     pub lock_holders: LockHolders,
     fence_count: AtomicU64,
+    pub runtime: tokio::runtime::Handle,
     pub spill_store: Arc<crate::spill_log::SpillStore>,
     pub page_writers: PageWriters,
     pub surviving_pages: SurvivingPages,
@@ -160,6 +161,7 @@ impl FileSystem {
             surviving_pages: SurvivingPages::default(),
             kernel: Mutex::new(None),
             server_client: OnceLock::new(),
+            runtime: tokio::runtime::Handle::current(),
             spill_store: Arc::default(),
             client,
         });

@@ -55,6 +55,7 @@ mod replays;
 mod seeks;
 mod snapshot;
 mod spill_log;
+mod stream_cursors;
 mod types;
 mod walks;
 mod xattr;

@@ -1,4 +1,6 @@
 //! Append-only byte logs whose blocks are in memory or in one temporary file, within limits for each user and for all (I12).
+//!
+//! A read or drop of a log that [uses the file](SpillLog::uses_file), and a [spill](SpillLog::spill_tail), block while its disk does.
 
 use std::collections::BTreeSet;
 use std::fs::File;
@@ -6,6 +8,7 @@ use std::io;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
@@ -64,8 +67,6 @@ struct BlockFile {
     file: Option<File>,
     size_bytes: u64,
     free_offsets: BTreeSet<u64>,
-    /// The last write failed.
-    is_failing: bool,
 }
 
 impl BlockFile {
@@ -85,7 +86,7 @@ impl BlockFile {
     fn free_blocks(&mut self, offsets: &[u64]) {
         self.free_offsets.extend(offsets);
         if (self.free_offsets.len() * BLOCK_BYTES) as u64 == self.size_bytes {
-            *self = Self { is_failing: self.is_failing, ..Self::default() };
+            *self = Self::default();
         }
         let Some(file) = &self.file else { return };
         for run in offsets.chunk_by(|first, second| first + BLOCK_BYTES as u64 == *second) {
@@ -102,6 +103,10 @@ pub(crate) struct SpillStore {
     memory_quota: Arc<Quota>,
     file_quota: Arc<Quota>,
     file: Mutex<BlockFile>,
+    /// The last write failed.
+    is_failing: AtomicBool,
+    /// Held by a job that uses `file`, so that a hung disk blocks one thread.
+    pub job_lock: tokio::sync::Mutex<()>,
 }
 
 impl Default for SpillStore {
@@ -114,7 +119,8 @@ impl SpillStore {
     pub fn new(directory: &'static str, max_user_memory_bytes: usize, max_user_file_bytes: usize) -> Self {
         let [memory_quota, file_quota] = [max_user_memory_bytes, max_user_file_bytes]
             .map(|max_user_bytes| Arc::new(Quota { max_user_bytes, usage: Mutex::default() }));
-        Self { directory, memory_quota, file_quota, file: Mutex::default() }
+        let (file, is_failing, job_lock) = Default::default();
+        Self { directory, memory_quota, file_quota, file, is_failing, job_lock }
     }
 }
 
@@ -138,19 +144,15 @@ impl SpillAccount {
     /// Whether a new log could store `size_bytes`.
     pub fn has_capacity(&self, size_bytes: usize) -> bool {
         self.reserve_memory(size_bytes).is_some()
-            || !self.store.file.lock().is_failing
+            || !self.store.is_failing.load(Ordering::Relaxed)
                 && self.store.file_quota.try_reserve(self.uid, size_bytes).is_some()
     }
 
-    fn store_block(&self, contents: &[u8], may_use_memory: bool) -> io::Result<(Block, Reservation)> {
-        if may_use_memory && let Some(reservation) = self.reserve_memory(BLOCK_BYTES) {
-            return Ok((Block::Memory(contents.into()), reservation));
-        }
+    fn write_block(&self, contents: &[u8]) -> io::Result<(Block, Reservation)> {
         let reservation =
             self.store.file_quota.try_reserve(self.uid, BLOCK_BYTES).ok_or(io::ErrorKind::QuotaExceeded)?;
-        let mut file = self.store.file.lock();
-        let result = file.write_block(self.store.directory, contents);
-        file.is_failing = result.is_err();
+        let result = self.store.file.lock().write_block(self.store.directory, contents);
+        self.store.is_failing.store(result.is_err(), Ordering::Relaxed);
         Ok((Block::File { offset: result? }, reservation))
     }
 }
@@ -158,29 +160,53 @@ impl SpillAccount {
 pub(crate) struct SpillLog {
     pub account: SpillAccount,
     blocks: Vec<(Block, Reservation)>,
-    /// Counts against no quota. Shorter than a block, unless the last append failed.
+    /// Counts against no quota. Shorter than a block, unless a spill is due or has failed.
     tail: Vec<u8>,
+    uses_file: bool,
 }
 
 impl SpillLog {
     pub fn new(account: SpillAccount) -> Self {
-        Self { account, blocks: Vec::new(), tail: Vec::new() }
+        Self { account, blocks: Vec::new(), tail: Vec::new(), uses_file: false }
     }
 
     pub fn size_bytes(&self) -> u64 {
         (self.blocks.len() * BLOCK_BYTES + self.tail.len()) as u64
     }
 
-    /// After an error, `contents` is appended but exceeds the limits, so the caller must not let the log grow further.
-    pub fn append_bytes(&mut self, contents: &[u8]) -> io::Result<()> {
+    pub fn uses_file(&self) -> bool {
+        self.uses_file
+    }
+
+    pub fn needs_spill(&self) -> bool {
+        self.tail.len() >= BLOCK_BYTES
+    }
+
+    /// Uses only memory. If the log then [needs a spill](Self::needs_spill), it exceeds the limits and must not grow further.
+    pub fn append_bytes(&mut self, contents: &[u8]) {
         self.tail.extend_from_slice(contents);
         let old_count = self.blocks.len();
-        let result = self.tail.as_chunks::<BLOCK_BYTES>().0.iter().try_for_each(|contents| {
+        for contents in self.tail.as_chunks::<BLOCK_BYTES>().0 {
             let may_use_memory = self.blocks.len() * BLOCK_BYTES < MAX_LOG_MEMORY_BYTES;
-            self.account.store_block(contents, may_use_memory).map(|block| self.blocks.push(block))
-        });
-        self.tail = self.tail[(self.blocks.len() - old_count) * BLOCK_BYTES..].to_vec();
+            let reservation = may_use_memory.then(|| self.account.reserve_memory(BLOCK_BYTES)).flatten();
+            let Some(reservation) = reservation else { break };
+            self.blocks.push((Block::Memory(contents[..].into()), reservation));
+        }
+        self.remove_stored_tail(old_count);
+    }
+
+    /// Writes the blocks that did not fit in memory to the file.
+    pub fn spill_tail(&mut self) -> io::Result<()> {
+        let old_count = self.blocks.len();
+        let result = (self.tail.as_chunks::<BLOCK_BYTES>().0.iter())
+            .try_for_each(|contents| self.account.write_block(contents).map(|block| self.blocks.push(block)));
+        self.uses_file |= self.blocks.len() > old_count;
+        self.remove_stored_tail(old_count);
         result
+    }
+
+    fn remove_stored_tail(&mut self, old_block_count: usize) {
+        self.tail = self.tail[(self.blocks.len() - old_block_count) * BLOCK_BYTES..].to_vec();
     }
 
     pub fn read_range(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
@@ -224,6 +250,11 @@ impl Drop for SpillLog {
 mod tests {
     use super::*;
 
+    fn append_and_spill(log: &mut SpillLog, contents: &[u8]) -> io::Result<()> {
+        log.append_bytes(contents);
+        log.spill_tail()
+    }
+
     #[test]
     fn logs_keep_to_the_limits_of_each_user_and_of_all() {
         let store = Arc::new(SpillStore::new(TEMPORARY_DIRECTORY, 2 * BLOCK_BYTES, 3 * BLOCK_BYTES));
@@ -232,13 +263,13 @@ mod tests {
             |uid| Vec::from_iter((uid..uid + 5 * BLOCK_BYTES as u32 + 9).map(|index| (index % 251) as u8));
         let fill_log = |uid| {
             let mut log = create_log(uid);
-            log.append_bytes(&create_contents(uid)).unwrap();
+            append_and_spill(&mut log, &create_contents(uid)).unwrap();
             assert!(!log.account.has_capacity(BLOCK_BYTES));
-            create_log(uid).append_bytes(&[0; BLOCK_BYTES]).unwrap_err();
+            append_and_spill(&mut create_log(uid), &[0; BLOCK_BYTES]).unwrap_err();
             log
         };
         let mut logs = Vec::from_iter((0..4).map(fill_log));
-        create_log(4).append_bytes(&[0; BLOCK_BYTES]).unwrap_err();
+        append_and_spill(&mut create_log(4), &[0; BLOCK_BYTES]).unwrap_err();
         logs.remove(1);
         logs.push(fill_log(4));
         assert_eq!(store.file.lock().size_bytes, 12 * BLOCK_BYTES as u64);
