@@ -98,10 +98,16 @@ impl QuotaTool {
     async fn set_limit(&self, target: &Target, change: LimitChange) -> anyhow::Result<()> {
         let spinner = create_spinner("waiting for the usage to be counted");
         self.admin.wait_for_usage().await?;
+        spinner.set_message("assigning each inode of the tree to the project");
         let id = match target.get_subject() {
-            Subject::Id(id) => id,
+            Subject::Id(id) => match self.admin.get_quota(id).await? {
+                // An interrupted command has left inodes outside the project.
+                QuotaStatus { directory: Some(directory), used: None, .. } => {
+                    self.create_project(directory).await.with_context(|| format!("finish {id} failed"))?
+                }
+                _ => id,
+            },
             Subject::Directory(path) => {
-                spinner.set_message("assigning each inode of the tree to the project");
                 let directory =
                     resolve_directory(self.transport.config(), self.get_client().await?, path).await?;
                 match self.find_project(directory).await? {
