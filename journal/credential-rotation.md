@@ -20,6 +20,7 @@ The new file names the authorities that it replaces, and a forced rotation names
 A node asks the voters itself, instead of waiting for the leader's order. Stores, workers and relayed clients then need no message of their own, and no state is replicated.
 
 **Cost.** Whoever holds the old credentials can keep them valid by staying connected. So a leak needs `--force`, and `credentials status` names each such peer.
+A [grace period](bugs/operator-rotation-has-no-deadline.md) in the new file later bounded that, and made it safe to put the old key there.
 
 **Tests.** `operator/slow-rotation-loses-file-lock`, which was an expected failure, and `tests/rotation.rs` of `logmerge-rpc`.
 

@@ -73,7 +73,9 @@ impl Recovery {
             let address = self.transport.server_addresses().get(index as usize)?;
             let result =
                 self.transport.connect_with_timeout::<(), ()>(address, Service::Server, timeout).await;
-            matches!(result, Ok(_) | Err(RpcError::Refused(_))).then_some(index)
+            let is_own_refusal =
+                |error: RpcError| matches!(error, RpcError::Refused(_)) && !error.is_foreign_peer();
+            result.err().is_none_or(is_own_refusal).then_some(index)
         });
         let running_indexes = Vec::from_iter(join_all(probes).await.into_iter().flatten());
         if !running_indexes.is_empty() {

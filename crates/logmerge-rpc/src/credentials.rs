@@ -6,6 +6,7 @@
 use std::fmt;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt, fchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -20,11 +21,12 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use serde::{Deserialize, Serialize};
 
+use crate::replaced_credentials::{AuthorityText, format_file, parse_authorities};
+
 /// A node that has missed more rotations is cut off.
 const MAX_REPLACED_AUTHORITIES: usize = 4;
 /// A certificate ends with its signature, of which this much identifies an authority.
 const AUTHORITY_ID_BYTES: usize = 16;
-const CERTIFICATE_HEADER: &str = "-----BEGIN CERTIFICATE-----";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -81,7 +83,7 @@ fn has_subject_name(certificate: &CertificateDer, name: &ServerName) -> bool {
 #[derive(Clone)]
 pub struct ClusterCredentials {
     cluster_id: ClusterId,
-    /// By role: its private key, its certificate, the authority's certificate, and those of the authorities that it replaces.
+    /// By role: its private key, its certificate, the authority's certificate, and [what it replaces](crate::replaced_credentials).
     pem_texts: Arc<[String]>,
 }
 
@@ -93,16 +95,34 @@ impl ClusterCredentials {
         }
     }
 
-    /// Generates credentials under which a running node keeps accepting those in `directory`, and the ones that they replace.
-    /// Returns `None` if `directory` has no valid file.
-    pub fn generate_successor(cluster_id: ClusterId, directory: &Path) -> Option<Self> {
-        let role =
-            Role::ALL.into_iter().find(|role| Credentials::load(directory, cluster_id, *role).is_ok())?;
-        let replaced_text = fs::read_to_string(role.get_credentials_path(directory)).ok()?;
-        let authority_texts = replaced_text.split(CERTIFICATE_HEADER).skip(2).take(MAX_REPLACED_AUTHORITIES);
-        let suffix: String = authority_texts.flat_map(|text| [CERTIFICATE_HEADER, text]).collect();
-        let pem_texts =
-            Self::generate(cluster_id).pem_texts.iter().map(|text| text.clone() + &suffix).collect();
+    /// Generates credentials under which a node keeps accepting those in `directory` during `grace_period`, which is in seconds since the
+    /// Unix epoch. The grace period of an earlier rotation is not extended. Returns `None` if `directory` has no valid file.
+    pub fn generate_successor(
+        cluster_id: ClusterId,
+        directory: &Path,
+        grace_period: Range<u64>,
+    ) -> Option<Self> {
+        let file_texts = Role::ALL.map(|role| {
+            let is_valid = Credentials::load(directory, cluster_id, role).is_ok();
+            fs::read_to_string(role.get_credentials_path(directory)).ok().filter(|_| is_valid)
+        });
+        let mut authorities = parse_authorities(file_texts.iter().flatten().next()?);
+        authorities.retain(|authority| authority.end_time > grace_period.start);
+        authorities.truncate(MAX_REPLACED_AUTHORITIES);
+        let format_role_file = |(role, pem_text): (Role, &String)| {
+            // A command does not outlast a rotation, and no node needs to reach it.
+            let file_text = file_texts[role as usize].as_deref().filter(|_| role != Role::Admin);
+            let own_authorities = parse_authorities(file_text.unwrap_or_default());
+            let replaced = Vec::from_iter(authorities.iter().map(|authority| {
+                let own = own_authorities.iter().find(|own| own.certificate == authority.certificate);
+                let mut replaced = own.copied().unwrap_or(authority.without_role_text());
+                replaced.end_time = authority.end_time.min(grace_period.end);
+                replaced
+            }));
+            format_file(pem_text, &replaced)
+        };
+        let successor = Self::generate(cluster_id);
+        let pem_texts = Role::ALL.into_iter().zip(&*successor.pem_texts).map(format_role_file).collect();
         Some(Self { cluster_id, pem_texts })
     }
 
@@ -169,10 +189,19 @@ fn generate_pem_texts(cluster_id: ClusterId) -> Result<Arc<[String]>, rcgen::Err
 pub struct Credentials {
     pub(crate) role: Role,
     pub(crate) authority: Arc<[u8]>,
-    /// A node that switches to these credentials keeps those of these authorities until the rotation is complete.
-    pub(crate) replaced_authorities: Arc<[Arc<[u8]>]>,
+    /// Newest first.
+    pub(crate) replaced_authorities: Arc<[ReplacedAuthority]>,
     pub(crate) client_config: Arc<ClientConfig>,
     pub(crate) server_config: Arc<ServerConfig>,
+}
+
+/// A node keeps the credentials of this authority until the rotation is complete, or until `end_time`.
+pub(crate) struct ReplacedAuthority {
+    pub authority: Arc<[u8]>,
+    /// Seconds since the Unix epoch.
+    pub end_time: u64,
+    /// For a node that starts during the rotation.
+    pub credentials: Option<Credentials>,
 }
 
 /// The certificates never expire, so a node whose clock is outside their nominal validity must accept them too.
@@ -194,6 +223,15 @@ impl Credentials {
     /// A connecting node sends it as its ALPN protocol, so that the peer can answer with credentials of the same authority.
     pub(crate) fn get_authority_id(&self) -> &[u8] {
         get_authority_id(&self.authority)
+    }
+
+    /// The time after which no replaced credentials are accepted, in seconds since the Unix epoch. `None` if there is no such limit.
+    pub fn get_grace_period_end(&self) -> Option<u64> {
+        self.replaced_authorities
+            .iter()
+            .map(|replaced| replaced.end_time)
+            .max()
+            .filter(|time| *time != u64::MAX)
     }
 
     /// Reads `directory/ROLE.pem`, and checks that it was issued for `cluster_id` and `role`.
@@ -256,13 +294,20 @@ impl Credentials {
         server_config.send_tls13_tickets = 0;
         server_config.time_provider = Arc::new(FixedTime);
 
+        let file_text = String::from_utf8_lossy(pem_text);
+        let parse_replaced = |(authority, text): (&CertificateDer, AuthorityText)| ReplacedAuthority {
+            authority: authority.as_ref().into(),
+            end_time: text.end_time,
+            credentials: Self::parse(text.to_pem_text().as_bytes(), cluster_id, role, modify_provider).ok(),
+        };
+        let replaced_texts = parse_authorities(&file_text).into_iter().skip(1);
+        let replaced_authorities =
+            replaced_authorities.iter().zip(replaced_texts).map(parse_replaced).collect();
+
         Ok(Self {
             role,
             authority: authority.as_ref().into(),
-            replaced_authorities: replaced_authorities
-                .iter()
-                .map(|authority| authority.as_ref().into())
-                .collect(),
+            replaced_authorities,
             client_config: Arc::new(client_config),
             server_config: Arc::new(server_config),
         })

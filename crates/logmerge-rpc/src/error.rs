@@ -4,6 +4,9 @@ use std::io;
 
 use rustls::{AlertDescription, CertificateError};
 
+const FOREIGN_PEER_REASON: &str =
+    "the two sides have credentials of different clusters, as the peer's certificate shows";
+
 /// After `Disconnected` or `TimedOut`, the peer may or may not have received the message.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum RpcError {
@@ -24,6 +27,11 @@ pub enum RpcError {
 }
 
 impl RpcError {
+    /// Whether the peer's certificate is of another cluster, and not just of another rotation.
+    pub fn is_foreign_peer(&self) -> bool {
+        matches!(self, Self::Refused(message) if message.contains(FOREIGN_PEER_REASON))
+    }
+
     pub(crate) fn add_peer_address(mut self, peer_address: &str) -> Self {
         let (Self::Disconnected(message)
         | Self::TimedOut(message)
@@ -61,7 +69,9 @@ impl From<&rustls::Error> for RpcError {
             InvalidCertificate(CertificateError::NotValidForNameContext { .. }) => {
                 "the peer's role does not provide the service"
             }
-            InvalidCertificate(CertificateError::UnknownIssuer | CertificateError::BadSignature)
+            // An authority's name has the cluster id, and a rotation keeps it.
+            InvalidCertificate(CertificateError::UnknownIssuer) => FOREIGN_PEER_REASON,
+            InvalidCertificate(CertificateError::BadSignature)
             | AlertReceived(AlertDescription::UnknownCA | AlertDescription::DecryptError) => {
                 "the two sides have credentials of different clusters, or those of one side were replaced"
             }

@@ -14,6 +14,7 @@ pub mod messages;
 mod multiplexer;
 mod node_reports;
 mod refused_peers;
+mod replaced_credentials;
 mod revocable_stream;
 mod rotation;
 mod routes;

@@ -6,13 +6,17 @@
 //!    earlier ones shows that its peer has not switched.
 //! 3. Every node has a connection with a voter. Each node asks the voters, and drops its earlier credentials once they have had
 //!    no such connection for [`RETIREMENT_DELAY_LEASES`].
+//! 4. It drops them in any case when their **grace period** ends, which the new file states.
 //!
-//! Earlier credentials exist only in memory, so no restart makes them valid again.
+//! A node that starts within the grace period gets its earlier credentials from [that file](crate::replaced_credentials). It drops them as
+//! soon as most voters have.
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, Weak};
+use std::time::Duration;
 
 use futures::future::join_all;
+use logmerge_runtime::Clock;
 use tokio::time::sleep;
 
 use crate::messages::{RotationState, ServerError, ServerRequest, ServerResponse, UnswitchedPeer};
@@ -22,6 +26,7 @@ use crate::{Credentials, Role, RpcClient, RpcError, Service, Transport};
 /// Longer than a node takes to reconnect after a switch or a failover.
 const RETIREMENT_DELAY_LEASES: u32 = 3;
 const POLLS_PER_LEASE: u32 = 2;
+const EXPIRY_CHECKS_PER_LEASE: u32 = 10;
 const MAX_LISTED_PEERS: usize = 100;
 
 #[derive(Clone)]
@@ -46,7 +51,24 @@ pub(crate) struct Keyring {
 
 impl Keyring {
     pub fn new(credentials: Credentials) -> Self {
-        Self { entries: vec![credentials.into()], unswitched_peers: Vec::new() }
+        let earlier =
+            credentials.replaced_authorities.iter().filter_map(|replaced| replaced.credentials.clone());
+        let entries = std::iter::once(credentials.clone()).chain(earlier).map(Into::into).collect();
+        Self { entries, unswitched_peers: Vec::new() }
+    }
+
+    /// Ends the connections of the earlier credentials whose grace period is over.
+    pub fn drop_expired_entries(&mut self, clock: &dyn Clock) {
+        if self.entries.len() == 1 {
+            return;
+        }
+        let now = Duration::from_nanos(clock.get_wall_time_nanos()).as_secs();
+        let authorities = self.get_current().replaced_authorities.clone();
+        let has_expired = |entry: &mut KeyringEntry| {
+            (authorities.iter())
+                .any(|replaced| replaced.authority == entry.credentials.authority && replaced.end_time <= now)
+        };
+        self.entries.extract_if(1.., has_expired).for_each(|entry| entry.revocation.revoke());
     }
 
     pub fn get_current(&self) -> &Credentials {
@@ -92,9 +114,12 @@ impl Transport {
         if keyring.get_current().authority == credentials.authority {
             return false;
         }
-        for entry in std::mem::replace(&mut *keyring, Keyring::new(credentials)).entries {
+        // Credentials that this node has dropped stay dropped, although the file has them.
+        let authorities = credentials.replaced_authorities.clone();
+        let switched = Keyring { entries: vec![credentials.into()], unswitched_peers: Vec::new() };
+        for entry in std::mem::replace(&mut *keyring, switched).entries {
             entry.revocation.revoke();
-            if keyring.get_current().replaced_authorities.contains(&entry.credentials.authority) {
+            if authorities.iter().any(|replaced| replaced.authority == entry.credentials.authority) {
                 keyring.entries.push(entry.credentials.into());
             }
         }
@@ -148,6 +173,12 @@ impl Transport {
             while complete_poll_count < RETIREMENT_DELAY_LEASES * POLLS_PER_LEASE {
                 sleep(self.environment().settings.lease / POLLS_PER_LEASE).await;
                 let states = Vec::from_iter(self.poll_voters(&voters).await.into_iter().flatten());
+                let has_retired = |state: &&RotationState| {
+                    state.authority_id == authority_id && !state.accepts_earlier_credentials
+                };
+                if states.iter().filter(has_retired).count() > voters.len() / 2 {
+                    break;
+                }
                 let is_complete = states.len() > voters.len() / 2
                     && states
                         .iter()
@@ -155,11 +186,23 @@ impl Transport {
                 complete_poll_count = if is_complete { complete_poll_count + 1 } else { 0 };
             }
         };
-        revocation.run_until_revoked(wait_for_all_switches).await;
+        let wait_for_expiry = async {
+            while self.lock_keyring().entries.len() > 1 {
+                sleep(self.environment().settings.lease / EXPIRY_CHECKS_PER_LEASE).await;
+            }
+        };
+        let wait_for_end = async {
+            tokio::select! {
+                biased;
+                () = wait_for_expiry => "the grace period has ended",
+                () = wait_for_all_switches => "every connected node has switched",
+            }
+        };
+        let Some(reason) = revocation.run_until_revoked(wait_for_end).await else { return };
         let mut keyring = self.lock_keyring();
         if !revocation.is_revoked() {
             keyring.entries.drain(1..).for_each(|entry| entry.revocation.revoke());
-            tracing::info!("every connected node has switched; the earlier credentials are now refused");
+            tracing::info!("{reason}; the earlier credentials are now refused");
         }
     }
 }

@@ -98,7 +98,9 @@ impl Transport {
     }
 
     pub(crate) fn lock_keyring(&self) -> parking_lot::MutexGuard<'_, Keyring> {
-        self.0.keyring.lock()
+        let mut keyring = self.0.keyring.lock();
+        keyring.drop_expired_entries(&*self.0.environment.clock);
+        keyring
     }
 
     pub(crate) fn addresses(&self) -> &ServerAddresses {

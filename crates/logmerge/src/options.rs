@@ -100,6 +100,7 @@ fn start_reloading(config_path: PathBuf, transport: &Transport) {
         transport.update_server_addresses(&ClusterConfig::load(&config_path, &[])?)
     });
     let runtime = tokio::runtime::Handle::current();
+    runtime.spawn(transport.clone().retire_earlier_credentials());
     reload_periodically("credentials", lease / 10, transport.clone(), move |transport| {
         let config = transport.config();
         let credentials =

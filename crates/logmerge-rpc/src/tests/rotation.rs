@@ -1,5 +1,6 @@
 //! Which credentials a node accepts during and after a rotation.
 
+use std::ops::Range;
 use std::path::Path;
 
 use tokio::time::sleep;
@@ -34,10 +35,17 @@ async fn start_servers(fixture: &Fixture) -> (Vec<Transport>, Vec<AbortOnDropHan
 }
 
 fn create_successor(credentials: &ClusterCredentials) -> ClusterCredentials {
+    create_expiring_successor(credentials, 0..u64::MAX)
+}
+
+fn create_expiring_successor(
+    credentials: &ClusterCredentials,
+    grace_period: Range<u64>,
+) -> ClusterCredentials {
     let directory = tempfile::tempdir().unwrap();
     let path: &Path = &directory.path().join("credentials");
     credentials.save(path).unwrap();
-    ClusterCredentials::generate_successor(CLUSTER_ID, path).unwrap()
+    ClusterCredentials::generate_successor(CLUSTER_ID, path, grace_period).unwrap()
 }
 
 fn switch_node(transport: &Transport, credentials: &ClusterCredentials) {
@@ -123,5 +131,77 @@ async fn server_that_switches_during_a_handshake_keeps_no_connection_with_earlie
         sleep(4 * LEASE).await;
         let state = servers[0].get_rotation_state();
         assert!(!state.accepts_earlier_credentials, "half_latency_count={half_latency_count}, {state:?}");
+    }
+}
+
+/// Returns the period from now until `duration` has passed.
+fn build_grace_period(transport: &Transport, duration: Duration) -> Range<u64> {
+    let now = Duration::from_nanos(transport.environment().clock.get_wall_time_nanos());
+    now.as_secs()..(now + duration).as_secs()
+}
+
+fn restart_node(transport: &Transport, credentials: &ClusterCredentials) -> Transport {
+    let credentials = credentials.get_credentials(transport.role());
+    let transport = Transport::new(transport.environment().clone(), transport.config().clone(), credentials);
+    tokio::spawn(transport.clone().retire_earlier_credentials());
+    transport
+}
+
+#[tokio::test(start_paused = true)]
+async fn connected_holder_is_cut_off_after_a_grace_period_that_a_second_rotation_does_not_extend() {
+    let fixture = Fixture::new();
+    let (servers, _tasks) = start_servers(&fixture).await;
+    let second = create_expiring_successor(&fixture.credentials, build_grace_period(&servers[0], 10 * LEASE));
+    let third = create_expiring_successor(&second, build_grace_period(&servers[0], 100 * LEASE));
+    servers.iter().for_each(|server| switch_node(server, &third));
+    let holder = fixture.create_client_transport();
+    let (_sender, mut receiver) = connect_to_server(&holder).await.unwrap();
+    tokio::time::timeout(9 * LEASE, receiver.receive()).await.unwrap_err();
+    tokio::time::timeout(2 * LEASE, receiver.receive()).await.unwrap().unwrap_err();
+    assert_error_contains(connect_to_server(&holder).await, "were replaced");
+    // It has only the credentials of `third` and `second`.
+    assert_eq!(restart_node(&servers[0], &third).lock_keyring().list_entries().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn restarted_node_has_the_earlier_credentials_until_most_voters_have_dropped_them() {
+    let fixture = Fixture::new();
+    let ((servers, _tasks), successor) =
+        (start_servers(&fixture).await, create_successor(&fixture.credentials));
+    let client = fixture.create_client_transport();
+    connect_to_server(&restart_node(&client, &successor)).await.unwrap();
+
+    servers.iter().for_each(|server| switch_node(server, &successor));
+    sleep(5 * LEASE).await;
+    let restarted = restart_node(&client, &successor);
+    sleep(LEASE).await;
+    assert!(!restarted.get_rotation_state().accepts_earlier_credentials);
+}
+
+#[test]
+fn file_has_only_the_earlier_keys_of_its_own_role() {
+    let directory = tempfile::tempdir().unwrap();
+    let first = ClusterCredentials::generate(CLUSTER_ID);
+    first.save(&directory.path().join("first")).unwrap();
+    create_successor(&create_successor(&first)).save(&directory.path().join("third")).unwrap();
+    let read_file =
+        |name, role| std::fs::read_to_string(directory.path().join(format!("{name}/{role}.pem"))).unwrap();
+    for key_role in Role::ALL {
+        let key = read_file("first", key_role).lines().nth(1).unwrap().to_owned();
+        for role in Role::ALL {
+            assert_eq!(read_file("third", role).contains(&key), role == key_role && role != Role::Admin);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn peer_of_another_rotation_is_not_foreign() {
+    let fixture = Fixture::new();
+    let (servers, _tasks) = start_servers(&fixture).await;
+    let other_cluster_id = ClusterId(0xc2);
+    for (cluster_id, is_foreign) in [(CLUSTER_ID, false), (other_cluster_id, true)] {
+        switch_node(&servers[0], &ClusterCredentials::generate(cluster_id));
+        let error = connect_to_server(&fixture.create_client_transport()).await.err().unwrap();
+        assert_eq!(error.is_foreign_peer(), is_foreign, "{error}");
     }
 }
