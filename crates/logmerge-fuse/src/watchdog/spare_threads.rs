@@ -11,7 +11,9 @@ use crate::linux::blocking::try_spawn_thread;
 /// A page that stays locked blocks about five.
 const SPARE_THREAD_COUNT: usize = 8;
 
-static IDLE_THREADS: Mutex<Vec<Sender<Box<dyn FnOnce() + Send>>>> = Mutex::new(Vec::new());
+type Job = Box<dyn FnOnce() + Send>;
+
+static IDLE_THREADS: Mutex<Vec<Sender<Job>>> = Mutex::new(Vec::new());
 
 pub fn start_spare_threads() -> io::Result<()> {
     for _ in 0..SPARE_THREAD_COUNT {
