@@ -41,8 +41,37 @@ A shard answers for a list of locks together. The client repeats a negative ques
 - A replay releases a mapped file's lock on request, since two replays could otherwise wait for each other. A reader can then miss a store after a removal has been repeated.
 - An ordinary user's lost lock leaves other uids' modified pages valid, which `clients/replay-keeps-other-users-pages` requires, and refuses those uids only if they lose a change.
 - Beside an uncommitted store, more than 262,144 distinct earlier answers still count as changed. Reads cannot wait for the writeback round, which needs lookups itself.
+- An answer has no uid, since one user's program can pass it to another's. So an outdated one refuses every uid that had an uncommitted change.
+- A [path walk](bugs/fences-path-walk-makes-sibling-mkdir-drop-changes.md) and an [unread open file](bugs/fences-unread-open-file-refuses-uid.md) still count as answers.
+- A client that renames directories during [its own project walk](replay-and-projects.md) can still lose that replay. No command does that, and no fix was tried.
 - Answers before the first uncommitted change are not compared. After `cp in out; sync out; rm in`, a scheduler that finds `in` and removes `out` loses both files. That is no defect of the replay: on any file system, it can look between the `sync` and the `rm`.
+
+## Does the simulation find the bugs?
+
+The new `replays` suite ran with one fix disabled at a time, from seed 0 on. A seed has ten episodes.
+
+| Disabled | First failing seed |
+|---|---|
+| The writeback before an unlock | 4 |
+| The commit before a lock test | 0 |
+| A lost lock stops other uids | 9 |
+| The prediction | 0 |
+| A destructive change ends the exemption of created files | 1 |
+| The order of an intent record's log; the read of an xattr; pages that outlast a second fence | 0 for each |
+| A new comparison after a mapped file was released | 6 |
+| An unlock counts when it is sent; a replay resumes cleanly after a partial commit | None of 15 |
+
+The first of those two has a scenario. Library tests failed likewise without the pin of a `writev`, the advanced times, the early refusal for lost pages, and the commit before a conflict.
 
 ## Costs
 
-Not measured yet.
+An unlock writes back each mapped file from a new thread, and commits its pages. SQLite in WAL mode maps its index and unlocks in every statement, so it pays the most.
+These are medians of 200 statements in three alternating runs, on one mount in the dev profile. The host had a load of about 130 on 32 cores, which slows the start of a thread.
+
+| Statement | Without the writeback, ms | With it, ms |
+|---|---|---|
+| `SELECT` | 0.86, 0.17, 0.16 | 4.99, 3.93, 4.56 |
+| `INSERT` | 5.25, 7.63, 7.22 | 25.0, 29.1, 44.5 |
+
+The kernel reports no store, so the mount cannot skip a clean file. Skipping the release of a shared lock would be unsound, since a cleaner can take the exclusive one to exclude writers. A mount without a mapped file pays nothing.
+A replay's further questions to the shards, and its prediction, are unmeasured.

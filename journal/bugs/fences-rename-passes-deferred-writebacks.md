@@ -8,4 +8,4 @@ Script: `fences/rename-passes-deferred-writebacks`. Found by a tester (a model) 
 
 **Fix.** It always waits for them.
 
-**Test.** The script.
+**Test.** The script, whose rename starts during the cut. Before the fix, 66 of 128 MiB were committed with the name. A first version renamed after the rejoin, and passed without the fix.

@@ -8,6 +8,6 @@ Script: `fences/unanswered-unlock-drops-unrelated-changes`. Found by a tester (a
 
 **Fix.** It forgets a lock when it sends the unlock. A downgrade without a reply already left the weaker lock.
 
-**Test.** The script, and the simulation's `replays` suite.
+**Test.** The script.
 
 **Cost.** None.

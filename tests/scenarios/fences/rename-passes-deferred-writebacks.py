@@ -10,13 +10,12 @@ import mmap
 import multiprocessing
 import os
 import signal
-import time
 from pathlib import Path
 
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, start_process, wait_until
+from fixture.processes import require, start_process
 
 FILE_BYTES = 128 << 20
 
@@ -48,9 +47,8 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     if not is_control:
         cluster.block_traffic(["mount-0"], cluster.servers + cluster.stores)
         os.stat(second / "temporary")
+        may_rename.set()
         cluster.unblock_traffic()
-        require(wait_until(lambda: cluster.count_fences("mount-0"), 60), "mount-0 was not fenced")
-        time.sleep(0.1)
     may_rename.set()
     require(has_synced.wait(120), "the job did not sync")
     stored_bytes = (second / "output").read_bytes().count(b"x")
