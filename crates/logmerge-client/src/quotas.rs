@@ -2,6 +2,9 @@
 //!
 //! A decrease returns no credit: its commit gives the headroom back to the leader. So any prefix of the uncommitted operations,
 //! which is what a crash or a replay may publish, stays within the credit.
+//!
+//! A store through a mapping cannot be refused, so its writeback may take an **overdraft**: a bounded number of bytes without credit. A grant of
+//! bytes ends it, since the leader has then found headroom beside all that the client had spent.
 
 use std::collections::BTreeMap;
 
@@ -15,12 +18,14 @@ use tokio::sync::oneshot;
 const MIN_TARGET: QuotaAmount = QuotaAmount { bytes: 16 << 20, inodes: 256 };
 /// Credit is returned after this many lease renewals without a change of its id's usage.
 const MAX_IDLE_PERIOD_COUNT: u32 = 10;
+const MAX_OVERDRAFT_BYTES: u64 = 64 << 20;
 
 /// The increase of each limited id whose usage an operation changes. It is zero for a decrease.
 pub(crate) type QuotaCost = SmallVec<[(QuotaId, QuotaAmount); 3]>;
 
 pub(crate) struct QuotaCharge {
     pub cost: QuotaCost,
+    pub may_overdraw: bool,
     /// Transactions are numbered from 0, those without a change included.
     pub transaction_number: u64,
 }
@@ -47,11 +52,19 @@ struct Account {
     /// The leader's revocation is answered once this many transactions have committed.
     revocation: Option<u64>,
     idle_period_count: u32,
+    overdraft_bytes: u64,
+    /// The part of `overdraft_bytes` that the last request has reported.
+    reported_overdraft_bytes: u64,
 }
 
 impl Account {
     fn compute_held_credit(&self) -> QuotaAmount {
         self.available + self.spent.iter().map(|(_, amount)| *amount).sum()
+    }
+
+    fn can_spend(&self, amount: QuotaAmount, may_overdraw: bool) -> bool {
+        let bytes = if may_overdraw { MAX_OVERDRAFT_BYTES.saturating_sub(self.overdraft_bytes) } else { 0 };
+        (self.available + QuotaAmount { bytes, inodes: 0 }).contains(amount)
     }
 
     /// Gives up the available credit, apart from the `reservations` that fit in it.
@@ -74,7 +87,7 @@ impl Account {
     }
 
     fn start_request(&mut self, id: QuotaId, required: QuotaAmount, request: Request) -> ClientQuotaMessage {
-        self.request = Some(request);
+        (self.request, self.reported_overdraft_bytes) = (Some(request), self.overdraft_bytes);
         let desired = self.target - self.available;
         ClientQuotaMessage::RequestCredit { id, held: self.compute_held_credit(), required, desired }
     }
@@ -112,7 +125,7 @@ impl QuotaAccounts {
     /// Prefetches are sent under the lock, so that their totals arrive in order.
     pub fn try_spend_credit(
         &self,
-        QuotaCharge { cost, transaction_number }: &QuotaCharge,
+        QuotaCharge { cost, may_overdraw, transaction_number }: &QuotaCharge,
         is_exempt: impl Fn(QuotaId) -> bool,
         reserve_other_costs: impl FnOnce() -> bool,
         send_message: impl Fn(ClientMessage),
@@ -122,7 +135,7 @@ impl QuotaAccounts {
         }
         let mut accounts = self.accounts.lock();
         if let Some((id, _)) = cost.iter().find(|(id, amount)| {
-            !is_exempt(*id) && !accounts.entry(*id).or_default().available.contains(*amount)
+            !is_exempt(*id) && !accounts.entry(*id).or_default().can_spend(*amount, *may_overdraw)
         }) {
             return Err(*id);
         }
@@ -131,6 +144,9 @@ impl QuotaAccounts {
         }
         for &(id, amount) in cost {
             let account = accounts.entry(id).or_default();
+            if *may_overdraw {
+                account.overdraft_bytes += (amount - account.available).bytes;
+            }
             (account.available, account.idle_period_count) = (account.available - amount, 0);
             match account.spent.last_mut() {
                 Some((last_number, spent)) if last_number == transaction_number => *spent = *spent + amount,
@@ -171,6 +187,9 @@ impl QuotaAccounts {
         drop(waiters);
         match answer {
             QuotaAnswer::Granted(amount) => {
+                if amount.bytes > 0 {
+                    account.overdraft_bytes -= std::mem::take(&mut account.reported_overdraft_bytes);
+                }
                 account.available = account.available + amount;
                 account.target = account.target.combine_fields(account.available, u64::min);
                 account.prefetch_level = account.target / 2;
@@ -241,8 +260,11 @@ impl QuotaAccounts {
                 && account.spent.is_empty()
                 && account.request.is_none()
                 && account.revocation.is_none();
-            messages.extend(is_idle.then_some(ClientQuotaMessage::ReturnCredit(id)));
-            !is_idle
+            if is_idle {
+                messages.push(ClientQuotaMessage::ReturnCredit(id));
+                *account = Account { overdraft_bytes: account.overdraft_bytes, ..Account::default() };
+            }
+            !is_idle || account.overdraft_bytes > 0
         });
         messages
     }

@@ -46,6 +46,8 @@ impl Version {
     pub const FENCED_HOLDINGS: Self = Self(6);
     /// The usage table has every owner with a limit, also after it has overflowed.
     pub const LIMITED_OWNERS: Self = Self(6);
+    /// A reset of the usage table keeps the entries of the ids with a limit.
+    pub const USAGE_ESTIMATES: Self = Self(6);
     /// The list of snapshots tells which ones have lost blocks.
     pub const SNAPSHOT_DAMAGE: Self = Self(6);
     /// Early releases wait for the witnesses.

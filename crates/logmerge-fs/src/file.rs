@@ -342,7 +342,7 @@ impl File {
                 WriteMode::Writeback { offset, .. } => {
                     self.check_writeback(mode)?;
                     operation.declare_writeback(inode.number);
-                    operation.exempt_from_quota();
+                    operation.allow_quota_overdraft();
                     let uids = self.description.shared.page_writers.list_uids(inode.number);
                     uids.into_iter().for_each(|uid| operation.add_uid(uid));
                     data.truncate(inode.value.size_bytes.saturating_sub(offset) as usize);

@@ -93,7 +93,7 @@ pub struct UsageCorrection {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum UsageCommand {
-    /// Empties the table, which then needs a recount.
+    /// Empties the table, apart from the estimates for ids with a limit. It then needs a recount.
     Reset,
     /// Has no effect in another epoch.
     Correct(UsageCorrection),
@@ -174,6 +174,11 @@ impl ClusterState {
             _ if self.usage.uncounted_owners.contains(&id) => None,
             _ => self.get_usage_totals()?.get_usage(id),
         }
+    }
+
+    /// Like [`Self::get_usage`] for an id with a limit. While that is unknown, returns an earlier figure or zero, plus all later deltas.
+    pub fn estimate_usage(&self, id: QuotaId) -> Usage {
+        self.usage.totals.get_usage(id).unwrap_or_default()
     }
 
     /// The owners whose entries in [`Self::get_usage_totals`] are not their usage.
@@ -262,7 +267,12 @@ impl ClusterState {
     /// Call it when inodes have changed without deltas.
     pub(crate) fn reset_usage(&mut self) {
         if self.version >= Version::USAGE {
-            self.usage.totals = UsageTotals::default();
+            let previous_totals = std::mem::take(&mut self.usage.totals);
+            if self.version >= Version::USAGE_ESTIMATES {
+                for &id in self.quotas.by_id().clone().keys() {
+                    self.add_usage_delta(id, previous_totals.get_usage(id).unwrap_or_default());
+                }
+            }
             self.usage.uncounted_owners.clear();
             self.usage.needs_recount = true;
             self.usage.epoch += 1;

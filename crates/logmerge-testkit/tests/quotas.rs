@@ -223,6 +223,36 @@ async fn writeback_is_charged_but_not_refused() {
     assert_eq!(fixture.get_used_amount(USER).await.bytes, 8192);
 }
 
+#[tokio::test(start_paused = true)]
+async fn writebacks_exceed_a_limit_by_at_most_the_overdraft() {
+    const BLOCK_BYTES: u64 = 1 << 20;
+    let fixture = Fixture::start().await;
+    let writer = fixture.connect_writer("writer").await;
+    let file = writer.create_file().await.unwrap();
+    file.set_size(1 << 40).await.unwrap();
+    fixture.limit_bytes(USER, 70 * BLOCK_BYTES).await;
+    let data = Bytes::from(vec![1; BLOCK_BYTES as usize]);
+    let write_block = |index: u64| {
+        file.write_bytes(
+            data.clone(),
+            WriteMode::Writeback { offset: index * BLOCK_BYTES, fence_count: 0 },
+            false,
+        )
+    };
+    let mut block_count = 0;
+    while block_count < 200 && write_block(block_count).await.is_ok() {
+        block_count += 1;
+    }
+    assert!((70 + 60..=70 + 64).contains(&block_count), "block_count={block_count}");
+    for _ in 0..2 {
+        assert_eq!(write_block(200).await.unwrap_err().errno(), libc::EDQUOT);
+        // An idle client returns its credit, and keeps its overdraft.
+        sleep(3 * LEASE).await;
+    }
+    write_block(0).await.unwrap();
+    assert_eq!(fixture.get_used_amount(USER).await.bytes, block_count * BLOCK_BYTES);
+}
+
 /// Returns `cut-off`, which is fenced with 20 uncommitted files, and the number of files that `other` has then created.
 async fn fence_holder_of_credit(fixture: &Fixture) -> (Writer, Writer, u64) {
     let (cut_off, other) = (fixture.connect_writer("cut-off").await, fixture.connect_writer("other").await);

@@ -83,6 +83,8 @@ pub struct Operation<'a> {
     pub(crate) misses: Misses,
     pub(crate) writes: Changes,
     usage_deltas: UsageDeltas,
+    /// The change in the usage of inodes whose deletion has started.
+    deletion_deltas: UsageDeltas,
     pub(crate) trace: Trace,
     opened_inodes: SmallVec<[InodeNumber; 1]>,
     /// From `FreeInodes::take_index`.
@@ -90,7 +92,7 @@ pub struct Operation<'a> {
     pub(crate) has_grown_cache: bool,
     time: Option<HybridTime>,
     uses_delete_credit: bool,
-    is_exempt_from_quota: bool,
+    may_overdraw_quota: bool,
 }
 
 fn assert_plain_key(key: &Key) {
@@ -328,13 +330,14 @@ impl<'a> Operation<'a> {
             misses: Misses::default(),
             writes: Changes::new(),
             usage_deltas: UsageDeltas::default(),
+            deletion_deltas: UsageDeltas::default(),
             trace: Trace::default(),
             opened_inodes: SmallVec::new(),
             inode_indexes: SmallVec::new(),
             has_grown_cache: false,
             time: None,
             uses_delete_credit: false,
-            is_exempt_from_quota: false,
+            may_overdraw_quota: false,
         }
     }
 

@@ -25,6 +25,9 @@ impl Operation<'_> {
         let old_value = self.get_value(key, LockMode::Exclusive)?.map(|value| value.bytes);
         let [old, new] = [old_value.as_ref(), value].map(|bytes| InodeValue::decode(bytes?).ok());
         self.usage_deltas.add_inode_change(old.as_ref(), new.as_ref());
+        let [old, new] =
+            [old, new].map(|inode| inode.filter(|inode| inode.flags & InodeValue::DELETION_PENDING != 0));
+        self.deletion_deltas.add_inode_change(old.as_ref(), new.as_ref());
         Ok(())
     }
 }

@@ -139,3 +139,19 @@ fn upgrade_adds_the_limited_owners_that_did_not_fit() {
     state.apply_usage_command(recount_users(&state, 0..OWNER_COUNT + 1)).unwrap();
     assert_eq!(state.get_usage(QuotaId::User(OWNER_COUNT)), Some(FILE));
 }
+
+#[test]
+fn estimate_of_a_limited_owner_follows_its_usage_through_a_recount() {
+    for (version, expected_inodes) in [(Version::USAGE, 1), (Version::USAGE_ESTIMATES, 2)] {
+        let mut state = create_state();
+        state.raise_version(version);
+        set_limit(&mut state, 0);
+        charge_users(&mut state, 0..1, FILE);
+        state.reset_usage();
+        charge_users(&mut state, 0..1, FILE);
+        assert_eq!(state.get_usage(QuotaId::User(0)), None);
+        assert_eq!(state.estimate_usage(QuotaId::User(0)).inodes, expected_inodes);
+        state.apply_usage_command(recount_users(&state, 0..1)).unwrap();
+        assert_eq!(state.get_usage(QuotaId::User(0)), Some(FILE));
+    }
+}

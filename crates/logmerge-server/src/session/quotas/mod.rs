@@ -17,9 +17,8 @@ use super::{Context, SessionService};
 
 const MAX_BATCH_EVENT_COUNT: usize = 4096;
 
-/// Unknown usage counts as none, so that it causes no refusal.
 fn get_used_amount(state: &ClusterState, id: QuotaId) -> QuotaAmount {
-    state.get_usage(id).unwrap_or_default().into()
+    state.estimate_usage(id).into()
 }
 
 impl Context {
