@@ -4,6 +4,7 @@ mod admission;
 mod directory_moves;
 mod disks;
 mod feeds;
+mod full_stores;
 mod intent_writes;
 mod merging;
 mod outages;
