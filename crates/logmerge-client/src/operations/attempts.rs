@@ -5,6 +5,8 @@ use logmerge_rpc::messages::{Credit, CreditKind};
 
 use super::access::StateAccess;
 use super::{Misses, Operation};
+use crate::keys::parse_item_key;
+use crate::operation_log::Role;
 use crate::quotas::QuotaCost;
 
 /// Calls the operation's closure, and returns whether it succeeded.
@@ -16,8 +18,12 @@ pub(crate) enum Blocker {
     SharedState,
     Misses(Misses),
     FullTransaction,
-    /// The kind that is short, and the whole cost.
-    Credit(CreditKind, Credit),
+    /// `kind` is short, and `cost` is the whole cost.
+    Credit {
+        kind: CreditKind,
+        cost: Credit,
+        delays_invalidation: bool,
+    },
     /// The id that lacks credit, and the whole cost.
     Quota(QuotaId, QuotaCost),
 }
@@ -28,6 +34,14 @@ impl Operation<'_> {
         let result = self.try_body(body);
         self.return_inodes();
         result
+    }
+
+    /// An invalidation waits for the changes of its inodes, and its writebacks can queue behind those of other inodes.
+    fn may_delay_invalidation(&self) -> bool {
+        let invalidations = &self.state.process.invalidations;
+        !invalidations.is_empty()
+            && (matches!(self.trace.role, Role::Writeback)
+                || self.writes.keys().any(|key| invalidations.contains(parse_item_key(key).inode)))
     }
 
     fn try_body(&mut self, body: &mut Body<'_>) -> Result<(), Blocker> {
@@ -55,7 +69,11 @@ impl Operation<'_> {
                     return Err(Blocker::FullTransaction);
                 }
                 if let Some(kind) = state.credit.find_shortage(cost) {
-                    return Err(Blocker::Credit(kind, cost));
+                    return Err(Blocker::Credit {
+                        kind,
+                        cost,
+                        delays_invalidation: self.may_delay_invalidation(),
+                    });
                 }
             }
             if !self.reserve_cost_and_quota(cost)? {

@@ -182,7 +182,7 @@ impl<'a> Runner<'a> {
         context.locks.extend(context.new_locks.drain());
         let misses = match blocker {
             Blocker::Lease | Blocker::SharedState | Blocker::FullTransaction => return None,
-            Blocker::Credit(kind, cost) => {
+            Blocker::Credit { kind, cost, delays_invalidation } => {
                 context.reserved_credit = cost;
                 // Outstanding item credit would delay a refusal. A grant of data credit leaves space for it.
                 if kind == CreditKind::Data {
@@ -193,7 +193,9 @@ impl<'a> Runner<'a> {
                 if self.has_optional_growth {
                     context.reserved_credit[CreditKind::Deletes as usize] = 0;
                 }
-                return state.wait_for_credit(kind, cost[kind as usize]).map(Wait::Credit);
+                return state
+                    .wait_for_credit(kind, cost[kind as usize], delays_invalidation)
+                    .map(Wait::Credit);
             }
             Blocker::Quota(id, cost) => {
                 let required = cost.iter().find(|(charged_id, _)| *charged_id == id)?.1;

@@ -11,13 +11,14 @@ impl State {
         &mut self,
         kind: CreditKind,
         needed_bytes: u64,
+        delays_invalidation: bool,
     ) -> Option<oneshot::Receiver<CreditRefusal>> {
         if !self.session.has_stream() {
             return None;
         }
         let ((sender, receiver), settings) = (oneshot::channel(), &self.environment.settings);
         // A refusal can take three leases, and another client waits for every writeback of an invalidation.
-        if !self.process.invalidations.is_empty()
+        if delays_invalidation
             && self.credit.has_space_refusal(
                 kind,
                 needed_bytes,

@@ -51,6 +51,12 @@ fn first_seeds_keep_every_snapshot_intact() {
     }
 }
 
+/// A write lacks credit during the invalidation of another file, shortly after a refusal.
+#[test]
+fn unrelated_invalidation_repeats_no_space_refusal() {
+    logmerge_simulation::run_snapshot_seed(524);
+}
+
 #[test]
 fn lock_predictor_of_a_suite_reaches_the_clients() {
     let [learning, none, random] =
