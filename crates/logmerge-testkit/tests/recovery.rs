@@ -855,6 +855,17 @@ async fn fsck_names_a_deleted_snapshot_that_a_rollback_brings_back_without_its_b
 }
 
 #[tokio::test(start_paused = true)]
+#[ignore = "expected failure: a free waits only for the record of its own store"]
+async fn no_published_block_is_freed_before_the_witnesses_have_recorded_that() {
+    let cluster = start_with_snapshot().await;
+    let initial_bytes = cluster.get_store_used_bytes(STORES[0]);
+    stop_nodes(&cluster, &STORES[1..]).await;
+    _ = timeout(LEASE, connect_admin(&cluster).delete_snapshot("old")).await;
+    sleep(2 * LEASE).await;
+    assert_eq!(cluster.get_store_used_bytes(STORES[0]), initial_bytes);
+}
+
+#[tokio::test(start_paused = true)]
 async fn restore_of_every_disk_brings_back_a_deleted_snapshot_intact() {
     let (cluster, nodes) = (start_with_snapshot().await, [STORES, SERVERS].concat());
     let backup = copy_disks(&cluster, &nodes);

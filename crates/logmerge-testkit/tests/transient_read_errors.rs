@@ -115,3 +115,41 @@ async fn stores_detect_old_disks_with_positions_that_were_unreadable_at_their_st
     start_nodes(&cluster, &SERVERS).await;
     assert!(tokio::time::timeout(FAULT_DURATION, connect_client(&cluster)).await.is_err());
 }
+
+#[tokio::test(start_paused = true)]
+async fn stores_with_unreadable_positions_confirm_no_log() {
+    for unreadable_count in [2, 3] {
+        let cluster = TestCluster::start(Settings::default()).await;
+        cluster.wait_until_healthy().await;
+        // This store lacks the position of the commit.
+        cluster.stop_node(STORES[2]).await;
+        let old_images = SERVERS.map(|node| cluster.get_disk(node).take_image());
+        let client = connect_client(&cluster).await;
+        client.write("/file", create_contents()).await.unwrap();
+        client.close().await.unwrap();
+        stop_nodes(&cluster, &[&SERVERS[..], &STORES[..2]].concat()).await;
+        for &node in &STORES[..unreadable_count] {
+            cluster.get_disk(node).add_bad_sector("log-position", 0).unwrap();
+        }
+        SERVERS
+            .iter()
+            .zip(&old_images)
+            .for_each(|(&node, image)| cluster.get_disk(node).restore_image(image));
+        start_nodes(&cluster, &[STORES, SERVERS].concat()).await;
+        assert!(tokio::time::timeout(FAULT_DURATION, connect_client(&cluster)).await.is_err());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn one_unreadable_position_prevents_no_restart_and_is_replaced() {
+    let cluster = TestCluster::start(Settings::default()).await;
+    commit_file(&cluster).await;
+    stop_nodes(&cluster, &[SERVERS, STORES].concat()).await;
+    cluster.get_disk(STORES[0]).add_bad_sector("log-position", 0).unwrap();
+    start_nodes(&cluster, &[STORES, SERVERS].concat()).await;
+    assert_file_intact(&cluster).await;
+    cluster.stop_node(STORES[1]).await;
+    let client = connect_client(&cluster).await;
+    client.write("/later", create_contents()).await.unwrap();
+    tokio::time::timeout(FAULT_DURATION, client.commit()).await.unwrap().unwrap();
+}

@@ -34,6 +34,9 @@ pub(super) async fn serve_connections(state: Arc<NodeState>, listener: &mut List
 
 async fn serve_connection(state: Arc<NodeState>, incoming: Incoming) {
     if incoming.service == Service::Witness {
+        if state.is_record_unreadable().await {
+            return;
+        }
         return incoming.serve_requests(1, |request| state.handle_witness_request(request)).await;
     }
     let role = incoming.role;

@@ -6,7 +6,7 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
 use logmerge_rpc::messages::{
@@ -15,7 +15,7 @@ use logmerge_rpc::messages::{
 };
 use logmerge_runtime::{Disk, DiskFile, replace_file};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::NodeState;
 use super::generations::KnownNonces;
@@ -33,8 +33,8 @@ pub(super) struct Witness {
     /// Held from the comparison with `record` until its replacement.
     write_permit: Arc<tokio::sync::Mutex<()>>,
     record: Mutex<Option<WitnessRecord>>,
-    /// The file was unreadable at the start.
-    has_read_error: bool,
+    /// The file has been neither read nor replaced since the start.
+    is_unreadable: AtomicBool,
     leader_answer_time: Mutex<Option<Instant>>,
     /// Of the last generation that this process was found not to have diverged from, or zero.
     accepted_nonce: AtomicU64,
@@ -76,7 +76,7 @@ fn write_record(disk: &dyn Disk, file: &mut Arc<dyn DiskFile>, record: WitnessRe
 }
 
 impl Witness {
-    /// A corrupt or unreadable file counts as an empty one, since the other stores have the position too. Blocks.
+    /// A corrupt file counts as an empty one, since the other stores have the position too. Blocks.
     pub fn open(disk: &dyn Disk) -> io::Result<Self> {
         let file = match disk.open_file(FILE_NAME) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create_file(FILE_NAME),
@@ -84,7 +84,7 @@ impl Witness {
         }?;
         let record = read_record(&*file);
         Ok(Self {
-            has_read_error: record.is_err(),
+            is_unreadable: record.is_err().into(),
             record: Mutex::new(record.ok().flatten()),
             file: Mutex::new(file),
             write_permit: Arc::default(),
@@ -105,6 +105,7 @@ impl Witness {
         if same_generation.map_or(current == expected, |current| current.position < record.position) {
             write_record(disk, &mut self.file.lock(), record)?;
             *self.record.lock() = Some(record);
+            self.is_unreadable.store(false, Ordering::SeqCst);
         }
         Ok(())
     }
@@ -121,20 +122,41 @@ impl NodeState {
         }
     }
 
-    /// The file may have been unreadable only for a while, on every store.
-    async fn reload_missing_record(&self) {
-        if self.witness.record.lock().is_none()
-            && self.witness.has_read_error
+    /// Reads the file again if it was unreadable. While it is, the store must not answer as an empty witness: the error may be
+    /// transient, and may hide the same entries on every store and server.
+    pub(super) async fn is_record_unreadable(&self) -> bool {
+        if self.witness.is_unreadable.load(Ordering::SeqCst)
             && let Ok(permit) = self.witness.write_permit.clone().try_lock_owned()
         {
             let witness = self.witness.clone();
             let reload_record = move |_: &BlockStorage| {
                 let _permit = permit;
-                let stored_record = read_record(&**witness.file.lock()).ok().flatten();
-                let record = &mut *witness.record.lock();
-                *record = record.or(stored_record);
+                if let Ok(record) = read_record(&**witness.file.lock()) {
+                    *witness.record.lock() = record;
+                    witness.is_unreadable.store(false, Ordering::SeqCst);
+                }
             };
             self.storage.run_blocking(reload_record).await;
+        }
+        self.witness.is_unreadable.load(Ordering::SeqCst)
+    }
+
+    /// Returns when the record is readable, or a leader serves whose log the other stores have verified.
+    async fn wait_for_record_or_verified_leader(&self) {
+        let (mut is_logged, retry_interval) = (false, self.get_lease() / 5);
+        while self.is_record_unreadable().await
+            && !matches!(
+                timeout(retry_interval, self.server_client.call(ServerRequest::GetClusterMap)).await,
+                Ok(Ok(_))
+            )
+        {
+            if !std::mem::replace(&mut is_logged, true) {
+                tracing::error!(
+                    file = FILE_NAME,
+                    "this store confirms no log while the file is unreadable. If that lasts and no leader serves, remove the file and restart the store"
+                );
+            }
+            sleep(self.get_poll_interval()).await;
         }
     }
 
@@ -151,7 +173,6 @@ impl NodeState {
     }
 
     pub(super) async fn handle_witness_request(&self, request: WitnessRequest) -> WitnessReport {
-        self.reload_missing_record().await;
         match request {
             WitnessRequest::GetReport => {}
             WitnessRequest::ReplaceRecord { expected, record } => {
@@ -250,7 +271,7 @@ impl NodeState {
     /// Waits for a leader that accepts this store's record. Returns that record and the leader's.
     pub(super) async fn exchange_position(&self) -> (Option<WitnessRecord>, WitnessRecord) {
         loop {
-            self.reload_missing_record().await;
+            self.wait_for_record_or_verified_leader().await;
             // The call is repeated until a leader answers, which must not be shown an outdated record.
             let (mut record, accepted_nonce) = (None, self.witness.accepted_nonce.load(Ordering::SeqCst));
             let create_request = || {
