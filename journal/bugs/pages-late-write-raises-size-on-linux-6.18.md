@@ -10,10 +10,12 @@ assumed that order only for an extension, so an overwrite's wait for a page coun
 **Fix.**
 
 - If pages are reachable, a release waits until the last write's reply is applied, and a wait for a page is no proof. READs are admitted meanwhile, and a restoration for them does not wait for such a writer.
-- An append at the size before a truncation cannot be ordered that way. A readahead that has locked its page now fails, and the kernel then reads only the page that it needs.
+- An append at the size before a truncation cannot be ordered that way. Before its reply, the mount answers the pending READs and lets no `read` start (`truncated_appends.rs`). A later readahead of its page fails.
 
 **A failed attempt.** At first only a full release waited, and the scenario still failed. A trace showed a downgrade before it. The READ then needed the exclusive lock, which a running release refuses, and the cycle ended with the timeout of 1.25 s.
 
-**What remains.** If that append's page is the one that a `splice` or page fault needs, its READ cannot fail. It is answered after 50 ms as before, and the size can be too large until the release that follows (read, not run).
+**A second one.** Failing readaheads alone was not enough: `posix::sizes::append_that_overlaps_a_remote_truncation_exposes_no_padding` then failed in legacy mode. In a file of one page, the reader needs the writer's page (inferred).
+
+**What remains.** A `splice` or page fault can lock that append's page after the reply, with a READ that cannot fail. It is answered after 50 ms as before, and the size can be too large until the release that follows (read, not run).
 
 **Cost.** One probe of the writer at a release. With the scenario's load and a load average of 140, a test build made 857 and 845 rounds in 15 s, and the release build of 0.5.0 made 989 and 1,028.

@@ -12,8 +12,9 @@ use super::extensions::SizeRaise;
 use super::grace_period::wait_for_own_threads;
 use super::pages::{WHOLE_FILE, get_page_bytes, round_to_pages};
 use super::size::{KernelSize, ReplyEffect, UnappliedReply, is_unbounded_offset};
-use super::state::{Access, FileState, TruncatedAppend};
+use super::state::{Access, FileState};
 use super::table::CachedFile;
+use super::truncated_appends::TruncatedAppend;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum ChangeKind {
@@ -54,6 +55,7 @@ impl Drop for FileChange {
         state.change_count -= 1;
         state.assignment_count -= u32::from(self.kind.is_assignment());
         state.is_change_suspended &= self.kind != ChangeKind::Direct;
+        state.delays_size_reads &= self.kind != ChangeKind::Direct;
         state.size.record_reply_time(Instant::now());
         if self.is_inconsistent && self.is_locked_resize() {
             state.size.forget_value();
@@ -362,6 +364,14 @@ impl FileChange {
         if self.request.is_locked && file.lock_state().size.value() != KernelSize::Unbounded {
             Box::pin(file.make_size_unbounded(self.get_locked_page())).await;
         }
+        let is_truncated = true_offset < kernel_bytes.start && !is_unbounded_offset(kernel_bytes.start);
+        if is_truncated
+            && self.request.is_locked
+            && self.kind == ChangeKind::Direct
+            && file.lock_state().has_had_page_read
+        {
+            Box::pin(file.drain_page_reads()).await;
+        }
         let mut state = file.lock_state();
         let true_bytes = true_offset + (kernel_bytes.end - kernel_bytes.start);
         let is_exact = !self.request.is_locked
@@ -370,8 +380,8 @@ impl FileChange {
         let effect =
             ReplyEffect::DisplacedExtension { was_unbounded: is_unbounded_offset(kernel_bytes.start) };
         self.record_reply(&mut state, effect, kernel_bytes.end);
-        state.truncated_append = (true_bytes < kernel_bytes.end)
-            .then(|| TruncatedAppend { pages: round_to_pages(kernel_bytes), is_blocked: false });
+        state.truncated_append =
+            is_truncated.then(|| TruncatedAppend { pages: round_to_pages(kernel_bytes), is_blocked: false });
         if has_position && !is_exact {
             file.schedule_assignment(self.thread_id);
         }

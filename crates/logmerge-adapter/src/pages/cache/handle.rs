@@ -13,6 +13,7 @@ use super::pages::{get_page_bytes, round_to_pages};
 use super::size::is_near_unbounded_size;
 use super::state::{Access, FileState, HandleKind};
 use super::table::CachedFile;
+use super::truncated_appends::CountedRead;
 use crate::port::{Call, POLL_INTERVAL, Progress, WatchedFile, run_until_expiry, wait_for_lease};
 
 /// How long a READ waits for a restoration that the READ itself may be preventing.
@@ -38,6 +39,7 @@ pub struct PageRead {
     thread_id: u32,
     /// That of the size when the READ was last admitted.
     size_version: u64,
+    _count: CountedRead,
 }
 
 /// Counts a read in [`super::split_writes::SplitWrites::repeated_read_count`].
@@ -199,6 +201,7 @@ impl CacheHandle {
     }
 
     pub fn start_page_read(&self, bytes: Range<u64>, thread_id: u32) -> PageRead {
+        let count = self.file.count_page_read();
         let mut state = self.file.lock_state();
         state.has_had_page_read = true;
         let arrival_pass_count = state.pages.started_pass_count();
@@ -206,6 +209,7 @@ impl CacheHandle {
             access: Access::Read { range: round_to_pages(bytes), arrival_pass_count },
             thread_id,
             size_version: 0,
+            _count: count,
         }
     }
 
@@ -274,7 +278,7 @@ impl CacheHandle {
     }
 
     /// Returns if the READ of `access` is a readahead that must fail, to unlock the pages of a
-    /// [`TruncatedAppend`](super::state::TruncatedAppend).
+    /// [`TruncatedAppend`](super::truncated_appends::TruncatedAppend).
     async fn yield_to_truncated_append(&self, access: &Access) {
         let Access::Read { range, .. } = access else { unreachable!("access={access:?}") };
         loop {

@@ -34,6 +34,7 @@ mod table;
 #[cfg(test)]
 mod tests;
 mod time_slice;
+mod truncated_appends;
 mod write_back;
 mod zeroing;
 

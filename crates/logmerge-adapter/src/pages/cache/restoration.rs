@@ -39,7 +39,12 @@ impl CachedFile {
     ) -> Result<RequestGuard> {
         let (mut deadline, mut retry_delay) = (None, POLL_INTERVAL);
         self.confirm_thread(caller_id);
+        let is_delayed =
+            |state: &FileState| state.delays_size_reads && !matches!(access, Some(Access::Read { .. }));
         loop {
+            if is_delayed(&self.lock_state()) {
+                Box::pin(self.wait_until(|state| !is_delayed(state))).await;
+            }
             self.kernel().wait_for_idle_watchdog().await;
             let default_access = Access::Lock(self.lock_state().get_restoration_lock_mode());
             let request = self.admit_request(access.unwrap_or(&default_access)).await?;
@@ -47,6 +52,9 @@ impl CachedFile {
             if request.is_locked && self.lock_state().size.get_known_bytes().is_some()
                 || Box::pin(self.restore_size(&request, caller_id)).await?
             {
+                if is_delayed(&self.lock_state()) {
+                    continue;
+                }
                 return Ok(request);
             }
             // The lock request of a truncation may be queued behind a release.

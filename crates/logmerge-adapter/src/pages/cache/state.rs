@@ -12,6 +12,7 @@ use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState};
 use super::split_writes::SplitWrites;
 use super::time_slice::TimeSlice;
+use super::truncated_appends::TruncatedAppend;
 use super::zeroing::ZeroingThreads;
 use crate::port::UNBOUNDED_BYTES;
 
@@ -107,14 +108,6 @@ pub struct ShortReads {
     pub needs_grace_period: bool,
 }
 
-/// An append whose offset is the size before another node's truncation. Its reply raises the kernel's size past the true one, so
-/// that must precede the restoration. On Linux 6.18 its caller first waits for the pages at that offset.
-pub struct TruncatedAppend {
-    pub pages: Range<u64>,
-    /// Whether a READ that cannot fail has locked one of them.
-    pub is_blocked: bool,
-}
-
 #[derive(Default)]
 pub struct FileState {
     pub size: SizeState,
@@ -138,7 +131,7 @@ pub struct FileState {
     /// Those of them that only read the inode and assign its size. They wait for no pass, and for no exclusive lock.
     pub assignment_count: u32,
     started_change_count: u64,
-    /// The running change is a direct write that has no effect yet, and waits for READ requests. A restoration may overtake it.
+    /// The running change is a direct write that is not being applied, and waits for READ requests. A restoration may overtake it.
     pub is_change_suspended: bool,
     /// Whether the last change is a truncation or an allocation.
     pub is_resizing: bool,
@@ -157,6 +150,10 @@ pub struct FileState {
     pub short_reads: ShortReads,
     /// Set by each displaced append.
     pub truncated_append: Option<TruncatedAppend>,
+    /// Until the running change ends, only a READ is admitted with the true size.
+    pub delays_size_reads: bool,
+    /// The unanswered READ requests for pages.
+    pub page_read_count: u32,
     /// The thread that sent the last direct WRITE, and the number of that request.
     pub last_writer: (u32, u64),
     /// Whether an OPEN for reading has been answered, so that requests can lock pages.
