@@ -16,6 +16,7 @@ assumed that order only for an extension, so an overwrite's wait for a page coun
 
 **A second one.** Failing readaheads alone was not enough: `posix::sizes::append_that_overlaps_a_remote_truncation_exposes_no_padding` then failed in legacy mode. In a file of one page, the reader needs the writer's page (inferred).
 
-**What remains.** A `splice` or page fault can lock that append's page after the reply, with a READ that cannot fail. It is answered after 50 ms as before, and the size can be too large until the release that follows (read, not run).
+**What remains.** A `splice` or page fault can lock that append's page after the reply, with a READ that cannot fail. It is answered after 50 ms as before, and the size can be too large until the release that follows.
+A tester (a model) showed that with `pages/sendfile-returns-zeros-after-displaced-append`, before pending READs were answered first. Since then it has passed 7 of 7 runs, but that path remains, so it is an expected failure.
 
 **Cost.** One probe of the writer at a release. With the scenario's load and a load average of 140, a test build made 857 and 845 rounds in 15 s, and the release build of 0.5.0 made 989 and 1,028.
