@@ -36,7 +36,7 @@ and a write at its quota would then fail for seconds after the close.
 A registration proves nothing, since its answer can be lost. The client reports the end of its rejoin when its replay has finished and it has locked each open inode again, which revokes the locks that
 others took during the fence. Otherwise the record ends 180 s after the last renewal. A new leader starts the time that remained at the fence again, because no clock is common to two leaders.
 
-An eviction frees the credit and keeps the files: an evicted mount that is running rejoins at once, and its synced temporary files are no uncommitted change.
+An eviction keeps the files: an evicted mount that is running rejoins at once, and its synced temporary files are no uncommitted change.
 
 ## Not changed
 
@@ -44,3 +44,5 @@ An eviction frees the credit and keeps the files: an evicted mount that is runni
 - A file that still had a name at the fence is deleted when another node removes it. That holds until the rejoined client has locked it again, a round trip after its replay.
   Locking all open files before the replay would make that wait for other dead clients' locks, and protect only against a removal that could as well have come a moment earlier.
 - Before the upgrade is finalized the sweeps pause as before, since older clients ask for no protected inodes.
+- The fault harness still allows 20 leases for all space to return. Its last step kills every node, so no shard knows what the dead mounts had open, and every orphan from before that is protected for 18 leases.
+  Its check has one total, in which those cannot be told from a leak.

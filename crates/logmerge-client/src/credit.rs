@@ -162,7 +162,7 @@ impl CreditAccount {
         (state.requested_bytes, state.desired_bytes) = (Some(required_bytes), desired_bytes);
         let mut messages = self.return_committed_credit();
         messages.push((
-            ClientMessage::RequestCredit { kind, required_bytes, desired_bytes },
+            ClientMessage::RequestCredit { kind, required_bytes, desired_bytes, is_replay: false },
             Delivery::Immediate,
         ));
         messages

@@ -68,6 +68,12 @@ impl Shared {
 }
 
 impl FileSystem {
+    /// Call it only if [`Options::name`](crate::Options::name) identifies the host. The cluster then evicts the silent clients of
+    /// that name that have another `boot_id`, since they cannot return.
+    pub fn set_boot_id(&self, boot_id: u128) {
+        self.shared.client.set_boot_id(boot_id);
+    }
+
     /// Like [`sync`](Self::sync), for a call whose result programs may ignore. It fails if the replay drops a change that it waits for,
     /// and leaves the caller's report of any loss to its next commit.
     pub async fn sync_without_report(&self) -> Result<Sequence> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use imbl::OrdMap;
 use logmerge_format::{ClientId, FieldSince, InodeNumber, Version};
-use logmerge_rpc::messages::{Credit, FenceRecord, ProcessIdentity, RejoinDecision};
+use logmerge_rpc::messages::{FenceRecord, ProcessIdentity, RejoinDecision};
 use rangemap::RangeInclusiveSet;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,9 @@ pub struct ClientProcess {
     /// The id under which the process was fenced, until it reports the end of its rejoin.
     #[serde(with = "FieldSince::<6>")]
     fenced_id: Option<ClientId>,
+    /// Of its host, if `name` identifies the host.
+    #[serde(with = "FieldSince::<6>")]
+    boot_id: Option<u128>,
 }
 
 pub(crate) type ClientProcesses = OrdMap<ClientId, ClientProcess>;
@@ -42,8 +45,6 @@ pub struct FencedHoldings {
     pub duration: Duration,
     /// Includes the number of each inode that it has open. No orphan among them is deleted.
     pub inodes: Arc<RangeInclusiveSet<u64>>,
-    /// Reserved for its replay.
-    pub credit: Credit,
 }
 
 /// By the last client id of each process.
@@ -53,18 +54,15 @@ pub type HoldingsTable = OrdMap<ClientId, FencedHoldings>;
 pub enum ProcessCommand {
     /// Precedes the fence of `client_id`, and adds to the holdings from its process's earlier fences. If `inodes` is `None`, it
     /// may have any existing inode open.
-    RecordHoldings {
-        client_id: ClientId,
-        duration: Duration,
-        inodes: Option<Vec<RangeInclusive<u64>>>,
-        credit: Credit,
-    },
+    RecordHoldings { client_id: ClientId, duration: Duration, inodes: Option<Vec<RangeInclusive<u64>>> },
     /// Removes the holdings of `client_id` if they are those of `raft_index`.
     ExpireHoldings { client_id: ClientId, raft_index: u64 },
     /// Clears the `inodes` of all holdings.
     ReleaseInodes,
     /// The client has finished its replay, and the shards know its open inodes.
     FinishRejoin(ClientId),
+    /// Also evicts those of [`ClusterState::list_rebooted_clients`] that are fenced.
+    SetBootId { client_id: ClientId, boot_id: u128 },
 }
 
 impl ClusterState {
@@ -84,15 +82,18 @@ impl ClusterState {
             return Ok(Output::AlreadyRegistered(client_id));
         }
         let client_id = self.register_client(name, lease)?;
+        let mut boot_id = None;
         for earlier_id in previous_client_id.into_iter().chain(unanswered_id) {
-            self.client_processes.remove(&earlier_id);
+            boot_id =
+                self.client_processes.remove(&earlier_id).and_then(|process| process.boot_id).or(boot_id);
             if let Some(holdings) = self.fenced_holdings.remove(&earlier_id) {
                 self.add_holdings(client_id, holdings);
             }
         }
         let name = self.limits.truncate_client_name(name).into();
         let fenced_id = previous_client_id.filter(|_| nonce.is_some());
-        self.client_processes.insert(client_id, ClientProcess { name, max_version, nonce, fenced_id });
+        self.client_processes
+            .insert(client_id, ClientProcess { name, max_version, nonce, fenced_id, boot_id });
         Ok(Output::Registered(client_id))
     }
 
@@ -103,9 +104,6 @@ impl ClusterState {
 
     /// An evicted process replays nothing, but keeps its open files. Returns its earlier id, if it may still rejoin from that.
     pub(crate) fn evict_process(&mut self, client_id: ClientId) -> Option<ClientId> {
-        if let Some(holdings) = self.fenced_holdings.get_mut(&client_id) {
-            holdings.credit = Credit::default();
-        }
         self.client_processes.remove(&client_id)?.fenced_id
     }
 
@@ -118,7 +116,6 @@ impl ClusterState {
     fn add_holdings(&mut self, client_id: ClientId, mut holdings: FencedHoldings) {
         if let Some(earlier) = self.fenced_holdings.remove(&client_id) {
             Arc::make_mut(&mut holdings.inodes).extend(earlier.inodes.iter().cloned());
-            holdings.credit = std::array::from_fn(|index| holdings.credit[index].max(earlier.credit[index]));
         }
         self.fenced_holdings.insert(client_id, holdings);
     }
@@ -128,7 +125,6 @@ impl ClusterState {
         client_id: ClientId,
         duration: Duration,
         inodes: Option<Vec<RangeInclusive<u64>>>,
-        credit: Credit,
     ) {
         let all_inodes = 0..=InodeNumber::new(self.last_inode_group(), u16::MAX).0;
         let ranges = inodes.unwrap_or_else(|| vec![all_inodes]).into_iter().filter(|range| !range.is_empty());
@@ -137,17 +133,16 @@ impl ClusterState {
             raft_index: self.applied_index,
             duration,
             inodes: Arc::new(ranges.collect()),
-            credit: if self.is_evicted(client_id) { Credit::default() } else { credit },
         };
         self.add_holdings(client_id, holdings);
     }
 
     pub(crate) fn apply_process_command(&mut self, command: ProcessCommand) {
         match command {
-            ProcessCommand::RecordHoldings { client_id, duration, inodes, credit } => {
+            ProcessCommand::RecordHoldings { client_id, duration, inodes } => {
                 // A process that has closed or exited keeps nothing.
                 if self.client_processes.contains_key(&client_id) || self.is_evicted(client_id) {
-                    self.record_holdings(client_id, duration, inodes, credit);
+                    self.record_holdings(client_id, duration, inodes);
                 }
             }
             ProcessCommand::ExpireHoldings { client_id, raft_index } => {
@@ -160,6 +155,16 @@ impl ClusterState {
                     (*id, FencedHoldings { inodes: Arc::default(), ..*held })
                 };
                 self.fenced_holdings = self.fenced_holdings.iter().map(release).collect();
+            }
+            ProcessCommand::SetBootId { client_id, boot_id } => {
+                if let Some(process) = self.client_processes.get_mut(&client_id) {
+                    process.boot_id = Some(boot_id);
+                }
+                for rebooted_id in self.list_rebooted_clients(client_id) {
+                    if !self.is_registered(rebooted_id) {
+                        self.evict_client(rebooted_id);
+                    }
+                }
             }
             ProcessCommand::FinishRejoin(client_id) => {
                 if let Some(process) = self.client_processes.get_mut(&client_id) {
@@ -178,7 +183,7 @@ impl ClusterState {
         /// The longest pause of the sweeps in the earlier versions, at the default lease.
         const DURATION: Duration = Duration::from_secs(180);
         for client_id in Vec::from_iter(self.list_fenced_processes().map(|(client_id, _)| client_id)) {
-            self.record_holdings(client_id, DURATION, None, Credit::default());
+            self.record_holdings(client_id, DURATION, None);
         }
     }
 
@@ -205,6 +210,32 @@ impl ClusterState {
             FenceRecord::Expired { .. } => RejoinDecision::Replay,
             FenceRecord::Evicted { .. } | FenceRecord::Forgotten => RejoinDecision::NoReplay,
         }
+    }
+
+    pub fn needs_boot_id(&self, client_id: ClientId) -> bool {
+        self.client_processes.get(&client_id).is_some_and(|process| process.boot_id.is_none())
+    }
+
+    /// The earlier processes that have the name of `client_id`, and another boot id.
+    pub fn list_rebooted_clients(&self, client_id: ClientId) -> Vec<ClientId> {
+        let Some(ClientProcess { name, boot_id: Some(boot_id), .. }) = self.client_processes.get(&client_id)
+        else {
+            return Vec::new();
+        };
+        let is_rebooted =
+            |other: &ClientProcess| other.boot_id.is_some_and(|id| id != *boot_id) && other.name == *name;
+        self.client_processes
+            .range(..client_id)
+            .filter(|(_, other)| is_rebooted(other))
+            .map(|(id, _)| *id)
+            .collect()
+    }
+
+    /// Yields the fenced processes, and those that have returned but not finished their rejoin.
+    pub fn list_processes_with_pending_replay(&self) -> impl Iterator<Item = (ClientId, &ClientProcess)> {
+        (self.client_processes.iter())
+            .map(|(client_id, process)| (*client_id, process))
+            .filter(|(client_id, process)| process.fenced_id.is_some() || !self.is_registered(*client_id))
     }
 
     /// Yields the fenced clients that may return with uncommitted changes.

@@ -57,7 +57,7 @@ async fn crashed_client_is_listed_until_it_is_restarted_evicted_or_forgotten() {
         drop(connect_client(&cluster, &format!("node {index}")).await);
     }
     let count_clients = async || {
-        let SilentClients { count, recent_count, latest } = cluster.get_status().await.silent_clients;
+        let SilentClients { count, recent_count, latest, .. } = cluster.get_status().await.silent_clients;
         (count, recent_count, latest.len())
     };
     sleep(LEASE * 2).await;

@@ -353,8 +353,19 @@ async fn creation_of_a_project_waits_for_the_replay_of_a_silent_client() {
     for delay in [Duration::ZERO, 2 * LEASE] {
         assert!(create_project_during_outage(delay, 4 * LEASE, true).await.0, "delay={delay:?}");
     }
-    let (_, duration) = create_project_during_outage(Duration::ZERO, 25 * LEASE, true).await;
-    assert!((17 * LEASE..20 * LEASE).contains(&duration), "duration={duration:?}");
+    let (is_committed, duration) = create_project_during_outage(Duration::ZERO, 25 * LEASE, true).await;
+    assert!(is_committed && (25 * LEASE..28 * LEASE).contains(&duration), "duration={duration:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn project_change_waits_through_a_failover_until_the_fenced_client_is_evicted() {
+    let fixture @ Fixture { cluster, admin, .. } = &Fixture::start().await;
+    let (cut_off, _other, _) = fence_holder_of_credit(fixture).await;
+    cluster.restart_node(cluster.wait_for_leader().await).await;
+    let mut change = std::pin::pin!(admin.run_between_replays(async || (), |_, _| {}));
+    assert!(tokio::time::timeout(20 * LEASE, &mut change).await.is_err());
+    admin.evict_client(cut_off.file_system.get_registration().unwrap().client_id).await.unwrap();
+    tokio::time::timeout(LEASE, change).await.unwrap().unwrap();
 }
 
 #[tokio::test(start_paused = true)]

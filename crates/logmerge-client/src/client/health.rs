@@ -8,6 +8,13 @@ use logmerge_rpc::messages::{LoadReport, Outage, ServerRequest, ServerResponse};
 use super::Client;
 
 impl Client {
+    /// Call it only if the client's name identifies its host. The leader then evicts the clients of that name from other boots.
+    pub fn set_boot_id(&self, boot_id: u128) {
+        let mut state = self.shared.state.lock();
+        state.process.boot_id = Some(boot_id);
+        state.report_boot_id();
+    }
+
     /// Returns why operations would wait for long, if they would.
     pub fn find_outage(&self) -> Option<Outage> {
         let (state, lease) = (self.shared.state.read(), self.shared.settings().lease);

@@ -1,9 +1,10 @@
 //! Connects the credit account with the session, the blocked operations and the commits.
 
-use logmerge_rpc::messages::{Credit, CreditKind, CreditRefusal};
+use logmerge_rpc::messages::{ClientMessage, Credit, CreditKind, CreditRefusal};
 use tokio::sync::oneshot;
 
 use super::State;
+use crate::credit::CreditMessages;
 
 impl State {
     /// The receiver yields a refusal, or closes when the operation should run again. Returns `None` if there is no stream.
@@ -27,15 +28,26 @@ impl State {
         {
             sender.send(CreditRefusal::NoSpace).ok();
         } else {
-            self.session.queue_messages(self.credit.add_waiter(kind, needed_bytes, sender, settings));
+            let messages = self.credit.add_waiter(kind, needed_bytes, sender, settings);
+            self.queue_credit_requests(messages);
         }
         Some(receiver)
     }
 
     pub fn prefetch_credit(&mut self, spent: Credit) {
         if self.session.has_stream() {
-            self.session.queue_messages(self.credit.prefetch_credit(spent, &self.environment.settings));
+            let messages = self.credit.prefetch_credit(spent, &self.environment.settings);
+            self.queue_credit_requests(messages);
         }
+    }
+
+    fn queue_credit_requests(&self, mut messages: CreditMessages) {
+        for (message, _) in &mut messages {
+            if let ClientMessage::RequestCredit { is_replay, .. } = message {
+                *is_replay = self.process.replay_gate.is_closed() && self.has_fenced_holdings();
+            }
+        }
+        self.session.queue_messages(messages);
     }
 
     /// Call it before each lease renewal.

@@ -40,6 +40,7 @@ pub(crate) struct ProcessState {
     /// The process has been fenced, and has sent no `FinishRejoin` on the current stream.
     pub has_unreported_rejoin: bool,
     pub last_fence_record: Option<FenceRecord>,
+    pub boot_id: Option<u128>,
     /// The uids of the advisory locks that a registration could not reclaim.
     pub lost_lock_uids: BTreeSet<u32>,
     /// As last reported to the leader.

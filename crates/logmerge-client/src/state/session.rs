@@ -53,6 +53,7 @@ impl State {
             },
         });
 
+        self.report_boot_id();
         for pending in self.commits.iter_records() {
             self.session.queue_message(&pending.message, Delivery::Immediate);
         }
@@ -66,6 +67,12 @@ impl State {
     /// Whether the leader keeps what a fenced client holds until its `FinishRejoin`.
     pub fn has_fenced_holdings(&self) -> bool {
         self.environment.cluster_version.get_known_version() >= Version::FENCED_HOLDINGS
+    }
+
+    pub fn report_boot_id(&self) {
+        if let Some(boot_id) = self.process.boot_id.filter(|_| self.has_fenced_holdings()) {
+            self.send(ClientProcessMessage::ReportBootId(boot_id));
+        }
     }
 
     /// Call it before each lease renewal.

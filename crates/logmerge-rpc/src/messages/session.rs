@@ -150,6 +150,9 @@ pub enum ClientMessage {
         kind: CreditKind,
         required_bytes: u64,
         desired_bytes: u64,
+        /// For a replay, which may take a part of the delete reserve.
+        #[serde(with = "FieldSince::<6>")]
+        is_replay: bool,
     },
     /// Returns credit that is unspent, or whose transaction has committed or written nothing.
     ReturnCredit(Credit),
@@ -184,6 +187,8 @@ pub enum ClientProcessMessage {
     RequestOrphanPermit { request_id: RequestId, inodes: Vec<InodeNumber> },
     /// The replay has ended, and the shards know the client's open inodes. It is repeated on each stream, since it has no answer.
     FinishRejoin,
+    /// The client's name identifies its host, which has this boot id. It is repeated on each stream.
+    ReportBootId(u128),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -250,6 +250,9 @@ pub struct SilentClients {
     pub recent_count: u64,
     /// The shortest silence is first.
     pub latest: Vec<SilentClient>,
+    /// The oldest client that was fenced at any time, and has neither finished its replay nor been given up.
+    #[serde(with = "FieldSince::<6>")]
+    pub pending_replay: Option<super::MissingClient>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

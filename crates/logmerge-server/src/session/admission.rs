@@ -4,7 +4,7 @@
 //! transaction can always commit. Capacity is divided as follows, from the top:
 //!
 //! 1. The merge reserve and the snapshot reserve, which no commit takes.
-//! 2. The delete reserve, which only `CreditKind::Deletes` takes, and up to half of it the reserve of a scheduled snapshot.
+//! 2. The delete reserve, which only `CreditKind::Deletes` takes, and up to half of it replays and the reserve of a scheduled snapshot.
 //! 3. Headroom that `CreditKind::Data` leaves, so that a write that got its data credit also gets its item credit.
 
 use std::collections::BTreeMap;
@@ -160,6 +160,7 @@ pub(super) struct CreditRequest {
     pub kind: CreditKind,
     pub required_bytes: u64,
     pub desired_bytes: u64,
+    pub is_replay: bool,
     pub received_at: Duration,
 }
 
@@ -397,6 +398,15 @@ impl Admission {
             return Some(Ok(request.required_bytes.max((limit_bytes as f64 * (1.0 - pressure)) as u64)));
         }
 
+        // Other clients have taken the space of the credit that a fence has freed.
+        let replay_bytes = (load.get_available_bytes(CreditKind::Deletes))
+            .saturating_sub(load.compute_delete_reserve() / 2 + load.get_unmerged_bytes());
+        if request.is_replay
+            && request.required_bytes * cost + self.outstanding_bytes + unreported_bytes <= replay_bytes
+        {
+            return Some(Ok(request.required_bytes));
+        }
+
         // Those clients report or are fenced within 1.1 leases.
         if unreported_bytes > 0 {
             self.is_waiting_for_reports = true;
@@ -478,6 +488,7 @@ mod tests {
             kind,
             required_bytes,
             desired_bytes: 4 * MIB,
+            is_replay: false,
             received_at: Duration::ZERO,
         }
     }
@@ -527,6 +538,18 @@ mod tests {
             admission.advance_time(&load, now);
             assert_eq!(take_results(&mut admission).pop(), expected);
         }
+    }
+
+    #[test]
+    fn replay_takes_at_most_half_of_the_delete_reserve() {
+        let (mut admission, load) = (Admission::new(Settings::default()), create_load(890 * MIB, 0));
+        for client in [1, 2] {
+            let request =
+                CreditRequest { is_replay: true, ..create_request(client, CreditKind::Data, 5 * MIB) };
+            admission.request_credit(request, &load);
+        }
+        admission.advance_time(&load, Settings::default().lease);
+        assert_eq!(take_results(&mut admission), [Ok(5 * MIB), Err(CreditRefusal::NoSpace)]);
     }
 
     #[test]

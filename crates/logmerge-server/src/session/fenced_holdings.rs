@@ -32,6 +32,9 @@ impl Context {
             inodes = self.shards.fetch_openable_inodes(&client_ids).await;
         }
         let fence_client = async |client_id, inodes| {
+            if self.rebooted_ids.lock().remove(&client_id) {
+                self.leadership.propose(Command::EvictClient(client_id)).await?;
+            }
             self.record_holdings(client_id, inodes).await?;
             self.fence_expired_client(client_id).await
         };
@@ -48,8 +51,7 @@ impl Context {
         let silence = self.get_lease(client_id).map_or(Duration::MAX, |lease| lease.lock().get_age(now));
         let duration = (self.environment.settings.lease * SILENT_LEASE_LIMIT).saturating_sub(silence);
         if self.has_holdings() && !duration.is_zero() {
-            let credit = Default::default();
-            let command = ProcessCommand::RecordHoldings { client_id, duration, inodes, credit };
+            let command = ProcessCommand::RecordHoldings { client_id, duration, inodes };
             self.leadership.propose(Command::Process(command)).await?;
             let mut state = self.state.lock();
             state.sweeps.end_permits();
@@ -84,6 +86,24 @@ impl Context {
             // The client repeats its report to the next leader.
             drop(self.leadership.propose(Command::Process(ProcessCommand::FinishRejoin(client_id))));
         }
+    }
+
+    /// Evicts the processes that had the client's name before its host restarted: at once, or at their fence.
+    pub(super) async fn record_boot_id(&self, client_id: ClientId, boot_id: u128) -> Result<(), NotLeader> {
+        if self.has_holdings()
+            && self.leadership.read_async(move |state| state.needs_boot_id(client_id)).await
+        {
+            self.leadership
+                .propose(Command::Process(ProcessCommand::SetBootId { client_id, boot_id }))
+                .await?;
+            for rebooted_id in
+                self.leadership.read_async(move |state| state.list_rebooted_clients(client_id)).await
+            {
+                self.rebooted_ids.lock().insert(rebooted_id);
+                self.get_lease(rebooted_id).inspect(|lease| lease.lock().mark_awaited());
+            }
+        }
+        Ok(())
     }
 
     /// Returns when this leadership has ended.

@@ -68,6 +68,8 @@ struct Context {
     /// Of the registered clients. Streams renew them without waiting for `state`.
     leases: Mutex<HashMap<ClientId, SharedLease>>,
     fenced_clients: Mutex<silent_clients::FencedClients>,
+    /// The registered clients whose host seems to have restarted. A renewal shows that two hosts have one name instead.
+    rebooted_ids: Mutex<BTreeSet<ClientId>>,
     lock_history_update_needed: Notify,
     /// Held for writing while no client may register.
     registration_lock: tokio::sync::RwLock<()>,
@@ -328,6 +330,7 @@ impl SessionService {
             intents: intents::Intents::new(&server.transport, leadership.generation_nonce()),
             leases: Mutex::default(),
             fenced_clients: Mutex::default(),
+            rebooted_ids: Mutex::default(),
             lock_history_update_needed: Notify::new(),
             registration_lock: tokio::sync::RwLock::default(),
             stream_counter: Arc::default(),

@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use logmerge_format::ClientId;
-use logmerge_rpc::messages::{MAX_SILENT_CLIENTS, SilentClient, SilentClients};
+use logmerge_format::{ClientId, Version};
+use logmerge_rpc::messages::{MAX_SILENT_CLIENTS, MissingClient, SilentClient, SilentClients};
 use logmerge_runtime::HashMap;
 use logmerge_state::ClusterState;
 
@@ -87,7 +87,11 @@ impl SessionService {
             silent_seconds: silence.as_secs_f64(),
             fenced: !state.is_registered(id),
         };
+        let has_field =
+            self.context.environment.cluster_version.get_known_version() >= Version::FENCED_HOLDINGS;
         SilentClients {
+            pending_replay: (state.list_processes_with_pending_replay().next().filter(|_| has_field))
+                .map(|(client_id, process)| MissingClient { client_id, name: process.name.to_string() }),
             count: clients.len() as u64,
             recent_count: clients.partition_point(|(silence, ..)| *silence < lease * SILENT_LEASE_LIMIT)
                 as u64,

@@ -275,6 +275,7 @@ impl<'a> Stream<'a> {
                     return Err(StreamError::Superseded);
                 }
                 if lease.lock().try_renew(context.get_time()) {
+                    context.rebooted_ids.lock().remove(&client_id);
                     for client_id in self.reclaiming_ids.drain(..) {
                         context.update_state(|state| state.advisory.end_reclaims(client_id));
                     }
@@ -358,6 +359,13 @@ impl<'a> Stream<'a> {
             }
             // Its connections are still returning after its own outage, which is no fault of that host.
             ClientMessage::HostUnreachable(_) if context.state.lock().outages.is_recovering(client_id) => {}
+            ClientMessage::Process(ClientProcessMessage::ReportBootId(boot_id)) => {
+                run_detached(
+                    context,
+                    |context| async move { context.record_boot_id(client_id, boot_id).await },
+                )
+                .await?
+            }
             ClientMessage::HostUnreachable(host_id) => {
                 // Other clients may not have detected the fault yet, and the next host may be unreachable too.
                 // A complaint is repeated while it has no effect, and must not then postpone the fence of a stuck client.
@@ -367,12 +375,13 @@ impl<'a> Stream<'a> {
                     });
                 }
             }
-            ClientMessage::RequestCredit { kind, required_bytes, desired_bytes } => {
+            ClientMessage::RequestCredit { kind, required_bytes, desired_bytes, is_replay } => {
                 let request = CreditRequest {
                     client_id,
                     kind,
                     required_bytes,
                     desired_bytes,
+                    is_replay,
                     received_at: context.get_time(),
                 };
                 let load = context.leadership.read_async(context.create_load_reader()).await;

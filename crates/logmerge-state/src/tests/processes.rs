@@ -33,8 +33,7 @@ impl ClusterState {
 
     fn apply_expiry(&mut self, client_id: ClientId, inode: InodeNumber) {
         let inodes = Some(vec![inode.0..=inode.0]);
-        let command =
-            ProcessCommand::RecordHoldings { client_id, duration: LEASE, inodes, credit: [1, 2, 3] };
+        let command = ProcessCommand::RecordHoldings { client_id, duration: LEASE, inodes };
         self.apply_latest_command(Command::Process(command));
         self.apply_latest_command(Command::FenceClient { client_id });
     }
@@ -78,7 +77,6 @@ fn eviction_of_an_unanswered_registration_forbids_the_replay_and_keeps_the_open_
     state.apply_latest_command(Command::EvictClient(unanswered_id));
     assert_eq!(state.decide_rejoin(fenced_id), RejoinDecision::NoReplay);
     assert!(state.is_inode_protected(OPEN_INODE));
-    assert_eq!(state.fenced_holdings()[&unanswered_id].credit, [0; 3]);
 }
 
 #[test]

@@ -114,6 +114,10 @@ pub async fn run(arguments: Arguments, options: &GlobalOptions) -> anyhow::Resul
     let connect = FileSystem::connect(transport.clone(), Options::for_mount(name.clone()));
     let warn = |error| tracing::warn!(%error, "waiting for a leader");
     let file_system = AdminClient::new(transport.clone(), timeout).run_with_leader(connect, warn).await??;
+    match read_boot_id() {
+        Ok(boot_id) => file_system.set_boot_id(boot_id),
+        Err(error) => tracing::warn!(?error, "after a crash of this host, its client needs `clients evict`"),
+    }
     let termination = watch_termination()?;
     let mount = match logmerge_fuse::mount(file_system.clone(), &mount_point, &mount_options).await {
         Ok(mount) => mount,
@@ -178,4 +182,12 @@ pub(super) fn start_low_priority_worker(transport: Transport, name: String) -> i
         })
     })?;
     Ok(())
+}
+
+/// Returns the random id that the kernel has chosen at its start.
+fn read_boot_id() -> anyhow::Result<u128> {
+    const PATH: &str = "/proc/sys/kernel/random/boot_id";
+    let text = std::fs::read_to_string(PATH).with_context(|| format!("read {PATH} failed"))?;
+    u128::from_str_radix(&text.trim().replace('-', ""), 16)
+        .with_context(|| format!("{PATH} is no UUID (text={text:?})"))
 }
