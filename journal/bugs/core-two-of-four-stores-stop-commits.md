@@ -24,4 +24,7 @@ A tester (a model) found it with `core/two-of-four-stores-stop-commits`, on stor
 | Four stores on three hosts | A quarter of the groups would have two replicas on one host, whose loss would leave them one |
 | The data fills over about 80% of the lower capacity | The upgrade would cause `ENOSPC`. Once the limit holds, later data does not lift it: moving back and forth at a threshold would copy a quarter of the data each time |
 
+**Open.** The search is greedy. With 8, 8, 8, 1, 1 and 1 the limit is affordable, but a new cluster's map keeps two critical pairs. Alternating these moves with moves by count separated them in a new map,
+but the planner still left a pair in an existing cluster, at 77% of the capacity. That attempt was dropped. `status` names the pairs in this case too.
+
 **Tests.** The scenario, and three tests of the planner, of which one covers a grid of capacities for convergence.

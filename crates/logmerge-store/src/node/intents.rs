@@ -3,10 +3,13 @@
 //! A seal is kept in memory only. A restart raises the epoch of the store's groups, and so refuses every earlier segment.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
 use logmerge_format::{BlockId, SegmentId};
-use logmerge_rpc::messages::{MAX_INTENT_RECORD_BYTES, MAX_INTENT_SEGMENT_BLOCKS};
+use logmerge_rpc::messages::{
+    MAX_INTENT_RECORD_BYTES, MAX_INTENT_SEGMENT_BLOCKS, ServerRequest, ServerResponse,
+};
 
 use super::NodeState;
 use super::service::{check_registration, write_blocks};
@@ -95,6 +98,12 @@ async fn seal_segment(
     let registration_epoch = state.registration_epoch.load(Ordering::SeqCst);
     let is_disk_current =
         registration_epoch <= epoch || (registration_epoch <= confirmed_epoch && state.had_blocks_at_start);
+    // An answer counts toward the seal's quorum, and the records that it lacks are then dropped. But a read error may end.
+    if registration_epoch > epoch && state.storage.may_hide_intent_records() {
+        return Err(RequestError::Disk(
+            "pages that were unreadable at the store's start may hold intent records; remount or repair its disk".to_owned(),
+        ));
+    }
     let read_blocks = move |storage: &BlockStorage| {
         let ids = storage
             .list_block_ids(BlockId { segment_id, block_index: 0 }, MAX_INTENT_SEGMENT_BLOCKS as usize);
@@ -102,13 +111,34 @@ async fn seal_segment(
         for id in ids.into_iter().filter(|id| id.segment_id == segment_id) {
             match storage.read_block(id) {
                 ReadResult::Found(block) => sealed.blocks.push(block),
-                _ => sealed.is_complete = false,
+                ReadResult::Unreadable | ReadResult::BadSector => {
+                    return Err(RequestError::Disk(format!(
+                        "an intent record is unreadable (block_index={})",
+                        id.block_index
+                    )));
+                }
+                ReadResult::Absent | ReadResult::Corrupt => sealed.is_complete = false,
             }
         }
         sealed.is_complete &= !storage.may_have_lost_blocks(segment_id);
-        sealed
+        Ok(sealed)
     };
-    Ok(state.storage.run_blocking(read_blocks).await)
+    state.storage.run_blocking(read_blocks).await
+}
+
+/// If unreadable pages may hide intent records, waits until no segment from before the store's start is open.
+pub(super) async fn wait_for_earlier_segments(state: Arc<NodeState>) {
+    while state.storage.may_hide_intent_records() {
+        tokio::time::sleep(state.get_lease() / 10).await;
+        // The registration has made those segments stale, and so their logs pending.
+        if check_registration(&state).is_ok()
+            && let Ok(ServerResponse::Status(status)) =
+                state.server_client.call(ServerRequest::GetStatus).await
+            && status.pending_intent_logs.is_empty()
+        {
+            state.storage.mark_intent_segments_closed();
+        }
+    }
 }
 
 #[cfg(test)]

@@ -213,6 +213,7 @@ async fn run_tasks(state: Arc<NodeState>, listener: &mut Listener, pool: &TaskPo
     tasks.spawn(fetch::run_fetcher(state.clone()));
     tasks.spawn(maintenance::run_compaction(state.clone()));
     tasks.spawn(maintenance::retry_unreadable_pages(state.clone()));
+    tasks.spawn(intents::wait_for_earlier_segments(state.clone()));
     tasks.spawn(maintenance::run_scrubber(state.clone()));
     tokio::select! {
         biased;

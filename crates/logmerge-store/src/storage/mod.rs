@@ -93,6 +93,7 @@ pub struct BlockStorage {
     /// Separate, so that long-lived blocks are not mixed with new ones and copied repeatedly.
     compaction_appender: Mutex<Option<Appender>>,
     has_new_corruption: AtomicBool,
+    may_hide_intent_records: AtomicBool,
     /// The store must stop with this error if it last registered with a higher capacity.
     pub lowered_capacity_refusal: Option<String>,
     metrics: StorageMetrics,
@@ -125,6 +126,7 @@ impl BlockStorage {
             capacity::check_and_record_capacity(&*disk, &uncached_file, &index.zones)?;
         Ok(Arc::new(Self {
             lowered_capacity_refusal,
+            may_hide_intent_records: AtomicBool::new(!index.zones.unreadable_pages.0.is_empty()),
             index: Mutex::new(index),
             file: open_file()?,
             uncached_file,

@@ -3,9 +3,10 @@
 //! Frees are not stored, so dead blocks in zones that are still in use reappear until reconciliation drops them.
 //! An unreadable sector counts as a corrupt one: reconciliation fetches the blocks that it hides. But it may become
 //! readable again, and the other replicas may have the same error. So its zone gets no summary, and is neither reclaimed nor
-//! repaired while the store lacks a block.
+//! repaired while the store lacks a block, or an intent segment from before the start is open.
 
 use std::io;
+use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
 use logmerge_runtime::ClusterId;
@@ -102,9 +103,21 @@ impl BlockStorage {
         !self.index.lock().zones.unreadable_pages.0.is_empty()
     }
 
-    /// Lets the pages that were unreadable at the start be overwritten. The store must have every live block.
+    /// Whether pages were unreadable at the start, and an intent segment from before it may still be open.
+    pub fn may_hide_intent_records(&self) -> bool {
+        self.may_hide_intent_records.load(Ordering::SeqCst)
+    }
+
+    pub fn mark_intent_segments_closed(&self) {
+        self.may_hide_intent_records.store(false, Ordering::SeqCst);
+    }
+
+    /// Lets the pages that were unreadable at the start be overwritten, unless they may hide intent records, which the ledger
+    /// does not list. The store must have every live block.
     pub fn release_unreadable_pages(&self) {
-        self.index.lock().zones.unreadable_pages.0.clear();
+        if !self.may_hide_intent_records() {
+            self.index.lock().zones.unreadable_pages.0.clear();
+        }
     }
 }
 

@@ -332,6 +332,9 @@ async fn storage_starts_with_an_unreadable_range_of_unacknowledged_records() {
     fixture.reopen_storage();
     fixture.verify_blocks();
     fixture.storage.release_unreadable_pages();
+    assert!(fixture.storage.has_unreadable_pages());
+    fixture.storage.mark_intent_segments_closed();
+    fixture.storage.release_unreadable_pages();
     assert!(fixture.storage.compact_zones().unwrap());
     fixture.write_blocks([10_000; 150]).await.unwrap();
     fixture.reopen_storage();

@@ -109,6 +109,7 @@ impl LeaderState {
                 let changes = LedgerChanges { version, map_epoch, segments, is_last: true };
                 ServerResponse::LedgerChanges((after_version <= version).then_some(changes))
             }
+            ServerRequest::GetStatus => ServerResponse::Status(Box::default()),
             request => panic!("unexpected request {request:?}"),
         })
     }

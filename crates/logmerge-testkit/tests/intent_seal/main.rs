@@ -172,6 +172,25 @@ async fn seal_survives_a_bad_disk_that_answers_first_beside_a_stopped_store() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn seal_waits_while_the_records_are_unreadable() {
+    for has_restarted in [false, true] {
+        let (cluster, writer, _) = start_with_records(ClusterOptions::default()).await;
+        for store in STORES {
+            let disk = cluster.get_disk(store);
+            let offsets = disk.find_bytes("blocks", create_value(2).as_bytes()).unwrap();
+            disk.add_bad_sector("blocks", offsets[0]).unwrap();
+            if has_restarted {
+                cluster.restart_node(store).await;
+            }
+        }
+        timeout(3 * LEASE, fence_writer(&cluster, &writer)).await.unwrap_err();
+        STORES.iter().for_each(|store| cluster.get_disk(*store).remove_bad_sectors());
+        timeout(3 * LEASE, fence_writer(&cluster, &writer)).await.unwrap();
+        writer.assert_published(&cluster, 2).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn silent_store_does_not_delay_the_seal() {
     let (cluster, writer, _) = start_with_records(ClusterOptions::default()).await;
     cluster.network().isolate_host(&STORES[0].to_host());
