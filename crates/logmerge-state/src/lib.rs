@@ -536,6 +536,11 @@ impl ClusterState {
         Some(self.placement.get_store(store_id).ok()?.membership)
     }
 
+    /// Unlike the cluster map, includes the removed stores, which can be activated again.
+    pub fn list_all_store_addresses(&self) -> Vec<(StoreId, String)> {
+        self.placement.list_all_addresses()
+    }
+
     pub fn find_registered_store_address(&self, store_id: StoreId) -> Option<&str> {
         Some(&self.placement.get_store(store_id).ok()?.address)
     }

@@ -24,7 +24,7 @@ pub(super) async fn override_inherited_store_addresses(
         return Ok(());
     }
     let mut overrides = Vec::new();
-    for (store_id, address) in leadership.read(|state| state.cluster_map().store_addresses.clone()) {
+    for (store_id, address) in leadership.read(ClusterState::list_all_store_addresses) {
         let configured = transport.find_configured_store_address(store_id.0 as usize).unwrap_or_default();
         if configured != address && leadership.is_store_address_unconfirmed(store_id, &address)? {
             overrides.push((store_id, configured));

@@ -71,6 +71,12 @@ pub struct StoreRecord {
     address_override: Option<String>,
 }
 
+impl StoreRecord {
+    fn get_address(&self) -> &str {
+        self.address_override.as_ref().unwrap_or(&self.address)
+    }
+}
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Placement {
     pub map: ClusterMap,
@@ -187,6 +193,10 @@ impl Placement {
         self.set_store(store);
         self.update_derived_fields();
         Ok(())
+    }
+
+    pub fn list_all_addresses(&self) -> Vec<(StoreId, String)> {
+        self.stores.iter().map(|(&store_id, store)| (store_id, store.get_address().to_owned())).collect()
     }
 
     /// Changes where nodes connect to these stores. Their failure domains, and so the placement of their groups, stay.
@@ -337,11 +347,8 @@ impl Placement {
 
     fn update_derived_fields(&mut self) {
         let members = self.stores.iter().filter(|(_, store)| store.membership != StoreMembership::Removed);
-        self.map.store_addresses = members
-            .map(|(&store_id, store)| {
-                (store_id, store.address_override.as_ref().unwrap_or(&store.address).clone())
-            })
-            .collect();
+        self.map.store_addresses =
+            members.map(|(&store_id, store)| (store_id, store.get_address().to_owned())).collect();
         self.capacity_bytes = self.compute_capacity_bytes(compute_margin_percent);
         let domains = FailureDomains::new(self);
         let candidates = domains.select_representatives(&self.list_active_stores());
