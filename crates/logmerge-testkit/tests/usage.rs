@@ -168,7 +168,7 @@ async fn upgraded_cluster_is_recounted_under_load_and_never_reports_a_wrong_figu
     let error = fixture.client.create_project(&fixture.admin, ROOT).await.unwrap_err();
     assert!(error.to_string().contains("upgrade finalize"), "{error}");
     fixture.client.close().await.unwrap();
-    fixture.cluster.override_settings(move || create_settings(Version::USAGE));
+    fixture.cluster.override_settings(move || create_settings(Version::LATEST));
     join_all(fixture.cluster.list_nodes().into_iter().map(|node| fixture.cluster.restart_node(node))).await;
     fixture.cluster.wait_until_healthy().await;
     fixture.client = connect_client(&fixture.cluster).await;
