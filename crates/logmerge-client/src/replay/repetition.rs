@@ -331,7 +331,8 @@ impl<'a, 'b> Repetition<'a, 'b> {
     }
 
     fn needs_current_time(&self, inode: InodeNumber) -> bool {
-        self.context.times.contains_inode(inode)
+        !self.context.times.is_empty()
+            || !self.effects.times.is_empty()
             || self.operation.state.process.replay_gate.has_missed_change(inode, self.index)
     }
 
