@@ -43,6 +43,9 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [intent-log](intent-log.md) | A record copies part of the open transaction, whose commit supersedes it | `fsync` from 33 to 9 ms with emulated delays; an eighth of the Raft records | Yes |
 | [intent-log-hand-off](intent-log-hand-off.md) | Release recorded changes to readers, and mark their ranges until the commit | A first lookup takes no Raft record; the path walk remains | Yes |
 | [intent-log-seal](intent-log-seal.md) | Seal, publish and fence in one replicated command | A fence needs one running store of the log, or any two | Yes |
+| [replay-rules](replay-rules.md) | What a program learns or signals is logged, or commits first | No replay inside another node's critical section; an unlock writes mapped pages back | Yes |
+| [fenced-holdings](fenced-holdings.md) | Replicate what a fenced client keeps | Its removed open files last 180 s, and no sweep pauses | Yes |
+| [mass-outages](mass-outages.md) | Defer the fences of clients that went silent together | No fence in an outage; a dead rack blocks for 60 s | Yes |
 
 ## Mounts
 
@@ -119,6 +122,9 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [mount-options](mount-options.md) | Accept or refuse each standard option as NFS would | `noexec`, `remount` and automounts work; plocate skips the mounts | Yes |
 | [systemd](systemd.md) | Each mount runs in its own scope | A shutdown waits for the last commit | Yes |
 | [load-reporting](load-reporting.md) | Mounts count their requests and report at a rate that the leader sets; the leader remembers silent clients | Load by mount and uid for 0.25 to 0.55% of a mount's CPU time; a cut-off mount shows in `status` | Yes |
+| [damaged-disks](damaged-disks.md) | Change no damaged directory until another copy is confirmed | A transient error of all disks loses nothing | Yes |
+| [witnessed-releases](witnessed-releases.md) | Pass a lock on only when the witnesses have the commit | Nothing that another node has seen is rolled back; a hand-off with a commit from 12 to 16 ms, simulated | Yes |
+| [restored-copies](restored-copies.md) | Pass on only addresses that a server's file or a store confirms | A copy sends the original nothing | Yes |
 
 ## Checks and reviews
 
