@@ -19,7 +19,7 @@ After a power failure, the dead clients look like an outage of the majority. The
 The first version required the same name. Three seeds of the simulator, whose names have a process number, then waited 180 s after a power failure. Ending their wait at once would be wrong:
 a host that has rebooted during a switch's outage registers just as the others return.
 
-While a fence is deferred, or a client has returned within 11 s, no deadline runs, since any client may be waiting for that one. A returning client's reports of unreachable shard hosts are ignored for the same time:
+While a client whose lease has expired is deferred, and for 11 s after its return, no deadline runs, since any client may be waiting for that one. The first version [did that for shorter silences too](bugs/scale-flapping-host-suspends-all-deadlines.md). A returning client's reports of unreachable shard hosts are ignored for the same time:
 its connections come back one after another, which on 600 mounts took the shards from 4 of 12 healthy servers.
 
 ## Measurements

@@ -67,12 +67,14 @@ struct Silence {
     /// One lease timeout after a host of its cohort was found to have started a new process, as after a power failure.
     outage_end_time: Option<Duration>,
     deferral: Deferral,
+    /// Only the deferral keeps it from being fenced.
+    is_overdue: bool,
 }
 
 #[derive(Default)]
 pub(super) struct Outages {
     silences: BTreeMap<ClientId, Silence>,
-    /// The time until which each client that has returned from a cohort may still be reconnecting to the other nodes.
+    /// The time until which each client that was overdue at its return may still be reconnecting to the other nodes.
     recovery_end_times: BTreeMap<ClientId, Duration>,
 }
 
@@ -89,8 +91,9 @@ impl Outages {
         self.silences.values().filter(|silence| silence.deferral != Deferral::None).count()
     }
 
-    pub fn has_recovering_clients(&self) -> bool {
-        !self.recovery_end_times.is_empty()
+    /// Whether a wait for some client can outlast its lease timeout.
+    pub fn has_extended_waits(&self) -> bool {
+        !self.recovery_end_times.is_empty() || self.silences.values().any(|silence| silence.is_overdue)
     }
 
     pub fn is_recovering(&self, client_id: ClientId) -> bool {
@@ -118,6 +121,7 @@ impl Outages {
                     grace_end_time: Duration::ZERO,
                     outage_end_time: None,
                     deferral: Deferral::None,
+                    is_overdue: false,
                 });
                 if silence.cohort_index.is_some_and(|index| returned_cohorts.contains(&index)) {
                     silence.grace_end_time = now + compute_lease_timeout(client.lease_duration);
@@ -135,8 +139,8 @@ impl Outages {
         let mut cohort_indexes = BTreeSet::new();
         for client in live {
             let Some(silence) = self.silences.get(&client.client_id) else { continue };
-            if silence.cohort_index.is_some() || silence.deferral != Deferral::None {
-                cohort_indexes.extend(silence.cohort_index);
+            cohort_indexes.extend(silence.cohort_index);
+            if silence.is_overdue {
                 self.recovery_end_times
                     .insert(client.client_id, now + compute_lease_timeout(client.lease_duration));
             }
@@ -183,6 +187,8 @@ impl Outages {
             } else {
                 Deferral::None
             };
+            silence.is_overdue = silence.deferral != Deferral::None
+                && now > client.renewal_time + compute_lease_timeout(client.lease_duration);
         }
     }
 }
@@ -270,6 +276,17 @@ mod tests {
         assert_eq!(fixture.run_until(121, 0..1), Deferral::AllWaits);
         assert!(!fixture.outages.is_recovering(ClientId(2)));
         assert_eq!(fixture.run_until(122, 0..1), Deferral::None);
+    }
+
+    #[test]
+    fn silence_within_the_lease_extends_no_wait() {
+        let mut fixture = Fixture::new(8, 1);
+        for (end_seconds, silent_count, expected) in
+            [(9, 8, false), (10, 0, false), (22, 8, true), (33, 0, true), (34, 0, false)]
+        {
+            fixture.run_until(end_seconds, 0..silent_count);
+            assert_eq!(fixture.outages.has_extended_waits(), expected, "end_seconds={end_seconds}");
+        }
     }
 
     #[test]

@@ -471,9 +471,14 @@ impl SoftState {
         if had_deferrals != (client_count > 0) {
             tracing::warn!(client_count, "deferring the fences of the clients that went silent together");
         }
-        // A client that returns needs its full time, and any other may be waiting for that one.
-        if client_count > 0 || self.outages.has_recovering_clients() {
+        // A client that returns needs its full time. Once it is overdue, so does any other, which may be waiting for it.
+        if self.outages.has_extended_waits() {
             self.restart_deadlines(now, |_| true);
+        } else if client_count > 0 {
+            let deferred_ids = BTreeSet::from_iter(
+                self.clients.keys().copied().filter(|id| self.outages.get_deferral(*id) != Deferral::None),
+            );
+            self.restart_deadlines(now, |client_id| deferred_ids.contains(&client_id));
         }
     }
 
