@@ -162,12 +162,14 @@ impl Command {
 }
 
 fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<()> {
+    // Only later threads inherit the protection, and the log has one.
+    let protection = matches!(command, Command::Mount(_)).then(logmerge_fuse::protect_from_memory_pressure);
     // A node logs under its locks. Blocked in a write, it would stop serving while some threads still answer its peers.
     process::initialize_process(command.get_log_filter(), command.is_node())?;
-    if matches!(command, Command::Mount(_)) {
+    if let Some(protection) = protection {
         // Huge pages would round the heap of each of an idle mount's threads up to several MiB.
         rustix::thread::disable_transparent_huge_pages(true)?;
-        if let Err(error) = logmerge_fuse::protect_from_memory_pressure() {
+        if let Err(error) = protection {
             tracing::warn!(%error, "without CAP_SYS_RESOURCE, a lack of memory can stall or kill the mount");
         }
     }
