@@ -22,6 +22,8 @@ a host that has rebooted during a switch's outage registers just as the others r
 While a client whose lease has expired is deferred, and for 11 s after its return, no deadline runs, since any client may be waiting for that one. The first version [did that for shorter silences too](bugs/scale-flapping-host-suspends-all-deadlines.md). A returning client's reports of unreachable shard hosts are ignored for the same time:
 its connections come back one after another, which on 600 mounts took the shards from 4 of 12 healthy servers.
 
+The first version took the leader's own wait for an intent log for a client's, so `fsck` beside two silent clients waited 180 s. `view_waits_until_no_segment_is_open` showed that.
+
 ## Measurements
 
 16 mounts with their own network namespaces and host names, 3 shard servers, the default lease, and `bench --threads 4 --verify`; `churn` at 600 files/s with `--time-scale 0.05`. The mounts return 0.25 s apart.

@@ -35,6 +35,8 @@ pub(super) struct Lease {
     state: LeaseState,
     /// Another client has needed something that this one holds since its last renewal.
     is_awaited: bool,
+    /// The leader itself has, as for `fsck`.
+    pub is_awaited_by_leader: bool,
     /// How long the oldest running deadline had run at the last tick.
     pub blocking_duration: Duration,
     /// The number of the client's newest stream.
@@ -50,6 +52,7 @@ impl Lease {
             renewed_at: now,
             state: LeaseState::Renewable,
             is_awaited: false,
+            is_awaited_by_leader: false,
             blocking_duration: Duration::ZERO,
             stream_number: None,
             unwitnessed_transaction: Some(0),
@@ -71,7 +74,7 @@ impl Lease {
         let is_renewable = self.state == LeaseState::Renewable && !self.has_missed_deadline();
         if is_renewable {
             self.renewed_at = self.renewed_at.max(now);
-            self.is_awaited = false;
+            (self.is_awaited, self.is_awaited_by_leader) = (false, false);
         }
         is_renewable
     }
@@ -90,6 +93,10 @@ impl Lease {
 
     pub fn mark_awaited(&mut self) {
         self.is_awaited = true;
+    }
+
+    pub fn mark_awaited_by_leader(&mut self) {
+        (self.is_awaited, self.is_awaited_by_leader) = (true, true);
     }
 
     pub fn stop_renewals(&mut self) {

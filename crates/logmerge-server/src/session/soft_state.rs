@@ -566,7 +566,9 @@ impl SoftState {
             let is_report_awaited = are_reports_awaited && self.unreported_ids.contains(&client_id);
             let is_deferred = match self.outages.get_deferral(client_id) {
                 Deferral::None => false,
-                Deferral::ClientWaits => quota_time.or(barrier_start_time).is_none(),
+                Deferral::ClientWaits => {
+                    quota_time.or(barrier_start_time).is_none() && !lease.is_awaited_by_leader
+                }
                 Deferral::AllWaits => true,
             };
             if !is_deferred

@@ -123,7 +123,9 @@ impl Context {
         let soft_state = self.state.lock();
         for (client_id, (end_id, is_awaited)) in revocations {
             soft_state.send_message(client_id, ServerIntentMessage::RevokeSegments { end_id }.into());
-            self.get_lease(client_id).filter(|_| is_awaited).inspect(|lease| lease.lock().mark_awaited());
+            self.get_lease(client_id)
+                .filter(|_| is_awaited)
+                .inspect(|lease| lease.lock().mark_awaited_by_leader());
         }
     }
 
@@ -133,7 +135,7 @@ impl Context {
         for (client_id, segment) in state.iterate_intent_segments() {
             let end_id = SegmentId(segment.segment_id.0 + 1);
             soft_state.send_message(client_id, ServerIntentMessage::RevokeSegments { end_id }.into());
-            self.get_lease(client_id).inspect(|lease| lease.lock().mark_awaited());
+            self.get_lease(client_id).inspect(|lease| lease.lock().mark_awaited_by_leader());
         }
     }
 
