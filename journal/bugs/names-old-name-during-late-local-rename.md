@@ -1,7 +1,7 @@
 # On Linux 6.1, a directory's old name resolved during a late local rename
 
-**Open.** CI found it: in `names/late-reply-starts-ttl@linux-6.1`, one round of the case "local rename, remote lookup" had an old answer, on an overloaded host. The same code then passed 8 of 8 complete runs in that guest, and release 0.5.0 passed 1 of 1.
-That variant is an expected failure that depends on a race, so its other cases no longer fail a run on 6.1. They still do on newer kernels.
+**Open.** CI found it: in `names/late-reply-starts-ttl@linux-6.1`, one round of the case "local rename, remote lookup" had an old answer, on an overloaded host. The same code then passed 8 of 8 complete runs in that guest, and 978bb0fa passed 1 of 1.
+That variant is an expected failure that depends on a race, so `names/late-replies-except-local-rename` keeps its seven other cases strict on 6.1.
 
 **Cause: not traced.** Two guesses, from reading:
 

@@ -1,8 +1,8 @@
 //! The times of the changes from the first that another client has missed.
 //!
 //! That client may have derived a file from the old state, and tools such as `make` and `tar` find later changes by their times. So a
-//! replay gives such a change the current time, as a slow client would, and every later change too, so that times keep their order.
-//! Earlier changes keep their logged times, as does an mtime that a program has chosen.
+//! replay gives such a change the current time, as a slow client would, and every later change of an mtime too, so that those keep their order.
+//! Other changes keep their logged times, as does an mtime that a program has chosen.
 //! Comparisons treat a value with advanced times as equal to the logged one.
 
 use std::collections::BTreeMap;
@@ -21,6 +21,10 @@ pub(super) struct AdvancedTimes {
 }
 
 impl AdvancedTimes {
+    pub fn contains_inode(&self, inode: InodeNumber) -> bool {
+        self.times.contains_key(&inode)
+    }
+
     pub fn is_empty(&self) -> bool {
         self.times.is_empty()
     }

@@ -211,7 +211,7 @@ impl<'a, 'b> Repetition<'a, 'b> {
         logged: DirectoryTimeValue,
         mode: LockMode,
     ) -> Result<(), Blocked> {
-        let (key, is_missed) = (Key::for_directory_time(directory), self.needs_current_time(directory));
+        let (key, is_missed) = (Key::for_directory_time(directory), self.needs_current_time(directory, true));
         self.operation.lock_key(&key, mode)?;
         let is_latest = match self.context.keeps_logged_time.get(&directory) {
             // The current time would hide a concurrent change by another client from later comparisons.
@@ -315,7 +315,9 @@ impl<'a, 'b> Repetition<'a, 'b> {
     /// Returns the value to write instead of `value`.
     fn advance_inode_times(&mut self, key: &Key, old_value: Option<&Bytes>, value: Bytes) -> Bytes {
         let inode = parse_item_key(key).inode;
-        let Some(logged) = decode_inode(key, &value).filter(|_| self.needs_current_time(inode)) else {
+        let Some(logged) = decode_inode(key, &value)
+            .filter(|logged| self.needs_current_time(inode, logged.mtime == logged.ctime))
+        else {
             return value;
         };
         let old_ctime = old_value.and_then(|value| decode_inode(key, value)).map(|old| old.ctime);
@@ -330,9 +332,10 @@ impl<'a, 'b> Repetition<'a, 'b> {
         written
     }
 
-    fn needs_current_time(&self, inode: InodeNumber) -> bool {
-        !self.context.times.is_empty()
-            || !self.effects.times.is_empty()
+    fn needs_current_time(&self, inode: InodeNumber, sets_mtime: bool) -> bool {
+        let follows_advanced_time = !self.context.times.is_empty() || !self.effects.times.is_empty();
+        sets_mtime && follows_advanced_time
+            || self.context.times.contains_inode(inode)
             || self.operation.state.process.replay_gate.has_missed_change(inode, self.index)
     }
 

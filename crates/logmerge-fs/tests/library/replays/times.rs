@@ -34,6 +34,9 @@ async fn change_that_another_client_has_missed_is_later_than_its_output() {
             "{case}"
         );
         assert!(remote.metadata("sources").await.unwrap().mtime > output_time, "{case}");
-        assert_eq!(remote.metadata("sources/unseen").await.unwrap(), unseen, "{case}");
+        // A later write stays later.
+        let replayed = remote.metadata("sources/unseen").await.unwrap();
+        assert!(replayed.mtime > ctime, "{case}");
+        assert_eq!(Attributes { mtime: unseen.mtime, ctime: unseen.ctime, ..replayed }, unseen, "{case}");
     }
 }
