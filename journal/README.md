@@ -158,6 +158,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 
 | Entry | Decision | Outcome | In use |
 |---|---|---|---|
+| [cost-of-fixes-0.5](cost-of-fixes-0.5.md) | The fixes of 0.5.0 against 978bb0fa, on one host | 0.96 to 0.99 of the rate | Record |
 | [benchmark-definitions](benchmark-definitions.md) | Count creates, and flag a missing steady state | A verdict on the backlog needs 120 s | Yes |
 | [benchmark-hosts](benchmark-hosts.md) | Repeat an unanswered request through host 0 | A run survives lost hosts | Yes |
 | [baseline-v0.1.0](baseline-v0.1.0.md) | Fix a baseline | 655 `churn` files/s on 24 mounts and 8 cores | Record |

@@ -11,3 +11,6 @@ A tester (a model) found it with `field/incremental-tar-of-snapshots-swaps-direc
 **Test.** The script.
 
 **Cost.** A 32-bit program without large file support gets `EOVERFLOW` from `stat` in a snapshot.
+
+The tester's script retried until both mounts had one device number, which is host-wide. Beside other tests its set-up failed in 3 of 10 runs. It now writes the second mount's number into `tar`'s state file.
+That passed 10 of 10 concurrent runs, and failed 3 of 3 at 978bb0fa with the swapped samples.
