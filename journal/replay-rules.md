@@ -32,7 +32,7 @@ The mount tells the client whether a file has a waiting writeback, has pages tha
 | A last operation that advances the times | Not built. A commit during the replay, and then a crash, would leave the old time |
 | Advance every time | Not built. `tar` on the fenced node would report files that nobody else has used as changed |
 | Advance the time in the repeated write, if another client has had the lock of that inode or of its new name | Built first. It [reordered times](bugs/fences-replay-reorders-file-times.md) |
-| **The same, and the time of every later change of an mtime** | In use. Later comparisons treat the written value as the logged one |
+| **The same, and the time of every later change of a file's mtime** | In use. Later comparisons treat the written value as the logged one |
 
 A shard answers for a list of locks together. The client repeats a negative question in 16 parts, so no message changed.
 

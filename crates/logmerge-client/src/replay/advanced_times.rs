@@ -1,7 +1,7 @@
 //! The times of the changes from the first that another client has missed.
 //!
 //! That client may have derived a file from the old state, and tools such as `make` and `tar` find later changes by their times. So a
-//! replay gives such a change the current time, as a slow client would, and every later change of an mtime too, so that those keep their order.
+//! replay gives such a change the current time, as a slow client would, and every later change of a file's mtime too, so that those keep their order.
 //! Other changes keep their logged times, as does an mtime that a program has chosen.
 //! Comparisons treat a value with advanced times as equal to the logged one.
 

@@ -211,7 +211,8 @@ impl<'a, 'b> Repetition<'a, 'b> {
         logged: DirectoryTimeValue,
         mode: LockMode,
     ) -> Result<(), Blocked> {
-        let (key, is_missed) = (Key::for_directory_time(directory), self.needs_current_time(directory, true));
+        let (key, is_missed) =
+            (Key::for_directory_time(directory), self.needs_current_time(directory, false));
         self.operation.lock_key(&key, mode)?;
         let is_latest = match self.context.keeps_logged_time.get(&directory) {
             // The current time would hide a concurrent change by another client from later comparisons.
@@ -332,9 +333,10 @@ impl<'a, 'b> Repetition<'a, 'b> {
         written
     }
 
-    fn needs_current_time(&self, inode: InodeNumber, sets_mtime: bool) -> bool {
+    /// A directory's time item advances only if it was missed, since `tar` fails on a directory that changes while it is read.
+    fn needs_current_time(&self, inode: InodeNumber, sets_inode_mtime: bool) -> bool {
         let follows_advanced_time = !self.context.times.is_empty() || !self.effects.times.is_empty();
-        sets_mtime && follows_advanced_time
+        sets_inode_mtime && follows_advanced_time
             || self.context.times.contains_inode(inode)
             || self.operation.state.process.replay_gate.has_missed_change(inode, self.index)
     }
