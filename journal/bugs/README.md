@@ -214,6 +214,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A rename over a file of more than 64 MiB got a false `EDQUOT`](field-rename-over-large-file-exceeds-quota.md) | `field/rename-over-large-file-exceeds-quota` |
 | [A write that exactly fits in a quota can get `EDQUOT` (open)](field-write-within-quota-fails-after-remote-stat.md) | `field/write-within-quota-fails-after-remote-stat` |
 | [A cached read returned a write's new bytes, cut at the old size](history-cached-read-tears-extending-write.md) | `history/cached-read-tears-extending-write` |
+| [A descriptor writes on past a write that a rollback took back](history-descriptor-writes-past-rollback.md) | `history/descriptor-writes-past-rollback` |
 | [fgetxattr returned an old ACL after a remote change and its commit](history-fgetxattr-returns-old-acl.md) | `history/fgetxattr-returns-old-acl` |
 | [After `umount -f`, a page in another CPU's LRU batch kept old data](history-forced-umount-keeps-batched-page.md) | `history/forced-umount-keeps-batched-page` |
 | [After `umount -f`, mappings and `sendfile` return old data](history-forced-umount-keeps-old-data.md) | `history/forced-umount-keeps-old-data` |
@@ -468,6 +469,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [At the hard backlog limit, SIGKILL does not end `msync`](pages-killed-mapper-waits-for-backlog.md) | `pages/killed-mapper-waits-for-backlog` |
 | [The last page of a mapping on a covered or detached mount raises `SIGBUS`](pages-last-page-raises-sigbus.md) | `pages/last-page-raises-sigbus` |
 | [A read of the last page fails once after the mount was paused](pages-last-page-read-fails-after-pause.md) | `pages/last-page-read-fails-after-pause` |
+| [A late CREATE reply discards another process's mapped stores](pages-late-create-reply-discards-mapped-stores.md) | `pages/late-create-reply-discards-mapped-stores` |
 | [With many open files, the watchdog finishes after the fence](pages-late-watchdog-false-end-of-file.md) | `pages/late-watchdog-false-end-of-file` |
 | [On Linux 6.18, a write raised the size after another node's truncation](pages-late-write-raises-size-on-linux-6.18.md) |  |
 | [In legacy mode, `pread` and `pwrite` of one page deadlocked](pages-legacy_read_write_deadlock.md) | `pages/legacy_read_write_deadlock` |
