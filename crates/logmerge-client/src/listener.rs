@@ -44,8 +44,8 @@ pub trait ClientListener: Send + Sync {
     /// Called after a fence, before any operation runs, with the advisory locks that this client could not reclaim.
     fn handle_lost_locks(&self, _locks: &[crate::AdvisoryLock]) {}
 
-    /// Called after a fence, before any operation runs, if the cluster may have lost any of this client's commits.
-    fn handle_lost_commits(&self) {}
+    /// Called after a fence, before any operation runs, if the cluster may have lost any of this client's commits up to `_last_sequence`.
+    fn handle_lost_commits(&self, _last_sequence: logmerge_format::Sequence) {}
 
     /// The leader asks this client to delete the orphans that nobody has open. Calls do not overlap. See
     /// [`Client::check_sweep_permit`](crate::Client::check_sweep_permit).

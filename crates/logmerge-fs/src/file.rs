@@ -173,7 +173,7 @@ impl File {
         let description = FileDescription {
             shared: file_system.shared.clone(),
             inode,
-            status: Arc::default(),
+            status: Arc::new(HandleStatus::new(&file_system.shared.losses)),
             is_page_writer: false.into(),
             checked_fence_count: 0.into(),
         };

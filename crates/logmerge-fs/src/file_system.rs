@@ -456,7 +456,8 @@ impl ClientListener for Shared {
         self.lock_holders.record_lost_locks(locks, &self.refusals);
     }
 
-    fn handle_lost_commits(&self) {
+    fn handle_lost_commits(&self, last_sequence: logmerge_format::Sequence) {
+        self.losses.max_lost_sequence.store(last_sequence, Ordering::Release);
         self.refusals.refuse_uids(self.losses.take_changing_uids(), RefusalReason::LostOperation);
     }
 

@@ -6,6 +6,8 @@
 //! A writeback that fails without a fence is reported once to a call on its file, and [refuses](crate::refusals) its uids.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use crossbeam_utils::CachePadded;
 use logmerge_client::{ClientError, TransactionHandle, TransactionStatus};
@@ -109,6 +111,8 @@ pub(crate) struct LossTracker {
     failed_writebacks: RwLock<BTreeMap<InodeNumber, FailedWriteback>>,
     /// The uids that have made a change, committed or not, since the last `take_changing_uids`.
     changing_uids: Mutex<BTreeSet<u32>>,
+    /// A rollback or a discard of lost metadata may have removed any commit up to this sequence. Zero if there has been none.
+    pub max_lost_sequence: Arc<AtomicU64>,
 }
 
 impl LossTracker {

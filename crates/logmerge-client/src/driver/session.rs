@@ -243,7 +243,8 @@ impl Shared {
         let has_lost_commits = decision == RejoinDecision::LostCommits
             || decision == RejoinDecision::Rollback && has_earlier_fence;
         if let Some(listener) = self.get_listener().filter(|_| has_lost_commits) {
-            listener.handle_lost_commits();
+            let last_sequence = self.state.lock().process.last_commit_sequence();
+            listener.handle_lost_commits(last_sequence);
         }
         self.state.lock().process.is_replay_forbidden |= decision != RejoinDecision::Replay;
     }
