@@ -51,10 +51,18 @@ impl AdminClient {
 
     /// Returns when every client enforces the new limit.
     pub async fn change_limit(&self, id: QuotaId, change: LimitChange) -> anyhow::Result<()> {
-        self.call_leader(ServerRequest::Quota(QuotaRequest::ChangeLimit { id, change })).await?;
+        let send_change =
+            |change| self.call_leader(ServerRequest::Quota(QuotaRequest::ChangeLimit { id, change }));
+        let mut was_usage_unknown = self.get_quota(id).await?.used.is_none();
+        send_change(change).await?;
         // An owner that did not fit in the usage table is counted only once it has a limit.
         while self.get_quota(id).await?.is_recounting && !self.is_recounting().await? {
+            was_usage_unknown = true;
             tokio::time::sleep(POLL_INTERVAL).await;
+        }
+        if was_usage_unknown {
+            // An empty change returns when the clients have given up the credit that they got before the count.
+            send_change(LimitChange { bytes: None, inodes: None }).await?;
         }
         Ok(())
     }

@@ -7,11 +7,12 @@ use std::time::Duration;
 use futures::future::join_all;
 use logmerge_admin::AdminClient;
 use logmerge_check::fsck::{FsckOptions, check_cluster};
-use logmerge_format::Version;
+use logmerge_format::{Usage, Version};
 use logmerge_fs::*;
 use logmerge_rpc::messages::{QuotaAmount, QuotaRequest, ServerRequest};
 use logmerge_rpc::{Role, ServerClient};
 use logmerge_runtime::Settings;
+use logmerge_state::{Command, UsageCommand};
 use logmerge_testkit::{ClusterOptions, NodeId, TestCluster};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
@@ -207,6 +208,29 @@ async fn changed_limit_takes_effect_when_the_request_returns() {
     assert_eq!(second.create_until_refused(QuotaId::Group(OWNER.gid)).await, 0);
     fixture.limit_inodes(QuotaId::Group(OWNER.gid), u64::MAX).await;
     second.create_file().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn recount_revokes_the_credit_that_no_longer_fits() {
+    const FILE_COUNT: u64 = 500;
+    let fixture = Fixture::start().await;
+    let writer = fixture.connect_writer("writer").await;
+    for _ in 0..FILE_COUNT {
+        writer.create_file().await.unwrap();
+    }
+    writer.file_system.commit().await.unwrap();
+    let state = fixture.cluster.get_leader_state().await;
+    let mut totals = state.get_usage_totals().unwrap().clone();
+    totals.add_delta(USER, Usage { bytes: 0, inodes: -(FILE_COUNT as i64) });
+    let wrong_correction = UsageCommand::Correct(state.compute_usage_correction(&totals));
+    fixture.cluster.propose_command(Command::Usage(wrong_correction)).await;
+    fixture.limit_inodes(USER, FILE_COUNT).await;
+    writer.create_file().await.unwrap();
+
+    fixture.cluster.propose_command(Command::Usage(UsageCommand::Reset)).await;
+    fixture.cluster.wait_for_exact_usage().await;
+    sleep(LEASE / 10).await;
+    assert_eq!(writer.create_until_refused(USER).await, 0);
 }
 
 #[tokio::test(start_paused = true)]

@@ -76,6 +76,7 @@ impl Leader {
         match result {
             Ok(Some(correction)) => {
                 self.leadership.propose(Command::Usage(UsageCommand::Correct(correction))).await?;
+                self.sessions.check_quota_credit();
                 tracing::info!(duration = ?start_time.elapsed(), "counted usage");
             }
             Ok(None) => {}

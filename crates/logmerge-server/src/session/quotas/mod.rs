@@ -75,6 +75,11 @@ impl Context {
 }
 
 impl SessionService {
+    /// Call it after a recount. Revokes the credit that no longer fits its limit.
+    pub fn check_quota_credit(&self) {
+        self.context.state.lock().queue_quota_event(QuotaEvent::Timer);
+    }
+
     /// Call it when a limit of `id` has changed. Returns when every client enforces it.
     pub async fn announce_limit(&self, id: QuotaId) -> Result<(), NotLeader> {
         // A client learns of a removal at its next request for credit.

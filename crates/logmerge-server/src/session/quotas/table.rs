@@ -5,6 +5,7 @@
 //! 2. A request that does not fit starts a **revocation** of the id's credit. It is refused only if it does not fit after that.
 //! 3. A new limit starts a revocation at every client, since any may have uncommitted changes without credit.
 //! 4. A fenced client keeps its credit while its process may replay its changes.
+//! 5. A recount can raise an id's usage, so that earlier grants no longer fit. That starts a revocation too.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -112,6 +113,8 @@ pub(in crate::session) struct QuotaTable {
     clients: BTreeMap<ClientId, Client>,
     replay_timeout: Duration,
     queues: BTreeMap<QuotaId, Queue>,
+    /// Of the state on which the last grants were decided.
+    usage_epoch: u64,
 }
 
 impl QuotaTable {
@@ -123,7 +126,12 @@ impl QuotaTable {
                 let fence_time = (!state.is_registered(client_id)).then_some(now);
                 (client_id, Client { fence_time, ..Client::default() })
             });
-        Self { clients: clients.collect(), replay_timeout, queues: BTreeMap::new() }
+        Self {
+            clients: clients.collect(),
+            replay_timeout,
+            queues: BTreeMap::new(),
+            usage_epoch: state.usage_epoch(),
+        }
     }
 
     /// `state` must have been read after the last event arrived, so that it has every commit whose credit they return.
@@ -138,6 +146,9 @@ impl QuotaTable {
         events.into_iter().for_each(|event| self.handle_event(event, &mut decisions, now));
         if may_release_credit {
             self.release_fenced_credit(state, &mut decisions, now);
+        }
+        if std::mem::replace(&mut self.usage_epoch, state.usage_epoch()) != state.usage_epoch() {
+            self.revoke_excess_credit(state, &mut decisions, now);
         }
         for (id, mut queue) in std::mem::take(&mut self.queues) {
             if let Some(revocation) = queue.revocation.take_if(|revocation| revocation.awaited_ids.is_empty())
@@ -237,6 +248,20 @@ impl QuotaTable {
         for (&id, quota) in decisions.quotas.clone().by_id() {
             for &client_id in quota.credits.keys().filter(|client_id| ended_ids.contains(client_id)) {
                 decisions.set_credit(id, client_id, QuotaAmount::ZERO);
+            }
+        }
+    }
+
+    /// Starts a revocation for each id whose credit exceeds what its limit leaves.
+    fn revoke_excess_credit(&mut self, state: &ClusterState, decisions: &mut Decisions, now: Duration) {
+        for (&id, quota) in decisions.quotas.clone().by_id() {
+            if !(quota.limit - get_used_amount(state, id)).contains(quota.credits.values().copied().sum()) {
+                let mut queue = self.queues.remove(&id).unwrap_or_default();
+                // Nothing is granted during a revocation, so one that has started covers all credit.
+                if queue.revocation.is_none() {
+                    self.start_revocation(id, &mut queue, decisions, now);
+                }
+                self.queues.insert(id, queue);
             }
         }
     }
