@@ -52,6 +52,10 @@ impl Version {
     pub const SNAPSHOT_DAMAGE: Self = Self(6);
     /// Early releases wait for the witnesses.
     pub const WITNESSED_RELEASES: Self = Self(6);
+    /// A store tells whether a block that it lacks may be in pages that were unreadable at its start.
+    pub const BLOCK_PROBES: Self = Self(6);
+    /// The stores record the witnesses with each position, and a rollback needs most of those.
+    pub const RECORDED_WITNESSES: Self = Self(6);
     /// The newest version that this build supports.
     pub const LATEST: Self = Self(6);
 

@@ -59,6 +59,9 @@ pub enum StoreRequest {
     /// Answered by `MaskedLeaves`, in request order.
     #[serde(with = "VariantSince::<5>")]
     ReadMaskedLeaves(Vec<BlockRef>),
+    /// A `Read` of one block. Its result is `Unreadable` instead of `Absent` if a reload of the index may find the block.
+    #[serde(with = "VariantSince::<6>")]
+    Probe(BlockId),
 }
 
 /// `epoch` is that of the segment's opening.

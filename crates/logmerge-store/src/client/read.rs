@@ -210,7 +210,11 @@ impl BlockClient {
     pub async fn is_block_lost(&self, block: BlockRef) -> Result<bool, BlockError> {
         let placement = self.refresh_placement().await?;
         let replicas = placement.order_replicas(block.id.segment_id, 0);
-        let request = StoreRequest::Read(vec![block.id]);
+        let version = self.0.transport.environment().cluster_version.get_known_version();
+        let request = match version >= Version::BLOCK_PROBES {
+            true => StoreRequest::Probe(block.id),
+            false => StoreRequest::Read(vec![block.id]),
+        };
         let responses = join_all(replicas.iter().map(|replica| replica.call(&request))).await;
         let mut result = Ok(true);
         for (replica, response) in replicas.iter().zip(responses) {

@@ -73,6 +73,12 @@ async fn handle_request(state: &NodeState, role: Role, request: StoreRequest) ->
         StoreRequest::Read(ids) => read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES)
             .await
             .map(build_response),
+        StoreRequest::Probe(id) => {
+            let probe = state.storage.run_read(move |storage| storage.probe_block(id));
+            let timeout = state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES;
+            let result = tokio::time::timeout(timeout, probe).await.unwrap_or(ReadResult::Unreadable);
+            Ok(build_response(vec![result]))
+        }
         StoreRequest::ReadMaskedLeaves(blocks) => {
             let ids = blocks.iter().map(|block| block.id).collect();
             let results = read_blocks(state, ids, state.get_lease() * READ_PROGRESS_TIMEOUT_LEASES).await?;

@@ -222,16 +222,18 @@ impl BlockStorage {
                 return ReadResult::Found(block);
             }
             if self.mark_corrupt(&mut self.index.lock(), id, entry.location, result.as_ref().err()) {
-                let is_header_readable = |zone_index| self.uncached_file.read_header(zone_index).is_ok();
                 return match result {
                     Ok(_) => ReadResult::Corrupt,
-                    Err(_) if [entry.location.zone_index, 0].into_iter().any(is_header_readable) => {
-                        ReadResult::BadSector
-                    }
+                    Err(_) if self.can_read_other_sectors(entry.location.zone_index) => ReadResult::BadSector,
                     Err(_) => ReadResult::Unreadable,
                 };
             }
         }
+    }
+
+    /// Tells a bad sector in the zone `zone_index` from a disk that fails as a whole. Blocks.
+    fn can_read_other_sectors(&self, zone_index: u32) -> bool {
+        [zone_index, 0].into_iter().any(|zone_index| self.uncached_file.read_header(zone_index).is_ok())
     }
 
     /// Makes the stored block corrupt if it is intact but differs from `reference`, so that a peer's copy replaces it. Blocks.

@@ -9,6 +9,7 @@ use std::io;
 use std::sync::atomic::Ordering;
 
 use bytes::Bytes;
+use logmerge_format::BlockId;
 use logmerge_runtime::ClusterId;
 
 use super::BlockStorage;
@@ -17,6 +18,7 @@ use super::layout::{PAGE_BYTES, ZoneFile, ZoneHeader, ZoneState};
 use super::scan::{infer_generation, scan_zone};
 use super::zones::{UnreadablePages, ZoneTable};
 use crate::StoreError;
+use crate::protocol::ReadResult;
 
 /// With more in zones whose headers are unreadable too, the disk as a whole is failing, and the store exits. A failed write
 /// can leave any number of unreadable pages after a readable header.
@@ -97,6 +99,20 @@ impl BlockStorage {
             attempt_index.checked_rem(pages.len()).and_then(|index| pages.iter().nth(index).copied())
         };
         page.is_some_and(|(zone_index, offset)| self.uncached_file.read_bytes(zone_index, offset, 1).is_ok())
+    }
+
+    /// Like `read_block`. A block that the index lacks may be in a page that was unreadable at the start, so it is absent only if each
+    /// of those is still a bad sector. Blocks.
+    pub fn probe_block(&self, id: BlockId) -> ReadResult {
+        let pages = self.index.lock().zones.unreadable_pages.0.clone();
+        let is_bad_sector = |&(zone_index, offset): &(u32, u32)| {
+            self.uncached_file.read_bytes(zone_index, offset, 1).is_err()
+                && self.can_read_other_sectors(zone_index)
+        };
+        match self.read_block(id) {
+            ReadResult::Absent if !pages.iter().all(is_bad_sector) => ReadResult::Unreadable,
+            result => result,
+        }
     }
 
     pub fn has_unreadable_pages(&self) -> bool {

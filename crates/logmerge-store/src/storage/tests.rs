@@ -641,3 +641,22 @@ async fn lowered_capacity_is_refused_without_a_capacity_file_and_an_unchanged_on
     fixture.reopen_storage();
     fixture.verify_blocks();
 }
+
+#[tokio::test(start_paused = true)]
+async fn hidden_block_is_absent_only_while_its_page_is_a_bad_sector() {
+    let mut fixture = Fixture::new(5, MIN_FILE_BYTES);
+    fixture.write_blocks([10_000]).await.unwrap();
+    let id = *fixture.expected.keys().next().unwrap();
+    fixture.disk.add_bad_sector(BLOCK_FILE_NAME, 1 << 12).unwrap();
+    fixture.reopen_storage();
+    assert_eq!(fixture.storage.probe_block(id), ReadResult::Absent);
+
+    fixture.disk.inject_errors(0, u64::MAX);
+    assert_eq!(fixture.storage.probe_block(id), ReadResult::Unreadable);
+    fixture.disk.inject_errors(0, 0);
+    fixture.disk.remove_bad_sectors();
+    assert_eq!(fixture.storage.read_block(id), ReadResult::Absent);
+    assert_eq!(fixture.storage.probe_block(id), ReadResult::Unreadable);
+    fixture.reopen_storage();
+    assert!(matches!(fixture.storage.probe_block(id), ReadResult::Found(_)));
+}
