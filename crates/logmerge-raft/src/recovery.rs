@@ -5,7 +5,7 @@
 //! the log lacks an entry, makes every server wait for a formation again.
 //!
 //! Over half of the stores record a rollback before it starts. So every later rollback gets a greater generation, and any
-//! other log lacks its first entry.
+//! other log lacks its first entry. They include most of the witnesses, so no other servers can still acknowledge a commit.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
@@ -15,7 +15,8 @@ use std::time::{Duration, SystemTime};
 use futures::future::join_all;
 use logmerge_format::StoreId;
 use logmerge_rpc::messages::{
-    RaftPosition, RecoveryAssessment, RecoveryRefusal, WitnessRecord, WitnessReport, WitnessRequest,
+    RaftPosition, RecordedWitnesses, RecoveryAssessment, RecoveryRefusal, WitnessRecord, WitnessReport,
+    WitnessRequest,
 };
 use logmerge_rpc::{RpcClient, Service};
 use openraft::{EntryPayload, LogIdOptionExt};
@@ -149,6 +150,11 @@ impl WitnessRound {
     }
 }
 
+fn list_missing_witnesses(reports: &[WitnessReport]) -> Vec<StoreId> {
+    let answers = Vec::from_iter(reports.iter().map(|report| (report.store_id, &report.witnesses)));
+    RecordedWitnesses::list_missing_witnesses(&answers)
+}
+
 fn create_error(cause: impl Display) -> ReplicaError {
     ReplicaError::new("recover", cause)
 }
@@ -201,13 +207,14 @@ impl<S: StateMachine> Shared<S> {
         }
     }
 
-    /// Returns whether over half of the stores have recorded the rollback that starts with the entry `log_id`.
+    /// Returns whether over half of the stores, and of the witnesses, have recorded the rollback that starts with the entry `log_id`.
     pub async fn announce_rollback(&self, log_id: LogId, log: &LogSummary, witnesses: &WitnessRound) -> bool {
         let nonce = log_id.leader_id.node_id.nonce;
         let record = self.create_record(to_position(Some(log_id)), nonce, witnesses.store_count);
         let request = WitnessRequest::AcceptRollback { record, generations: log.generations.served.clone() };
-        let reports = self.call_witnesses(request, self.peers.timeouts.election).await;
-        reports.iter().filter(|report| report.record == Some(record)).count() >= witnesses.majority_count
+        let mut reports = self.call_witnesses(request, self.peers.timeouts.election).await;
+        reports.retain(|report| report.record == Some(record));
+        reports.len() >= witnesses.majority_count && list_missing_witnesses(&reports).is_empty()
     }
 
     fn create_record(
@@ -251,10 +258,14 @@ impl<S: StateMachine> Shared<S> {
         };
         let (answer_count, lease) =
             (witnesses.reports.len(), self.peers.transport.environment().settings.lease);
+        let missing_witnesses = list_missing_witnesses(&witnesses.reports);
         let refusal = match witnesses.find_leader(lease) {
             Some(report) if is_rollback => Some(RecoveryRefusal::ServingLeader { store_id: report.store_id }),
             _ if answer_count < required_count => {
                 Some(RecoveryRefusal::TooFewStores { answer_count, required_count })
+            }
+            _ if is_rollback && !missing_witnesses.is_empty() => {
+                Some(RecoveryRefusal::TooFewWitnesses(missing_witnesses))
             }
             _ => witnesses.find_diverged_record(&log.generations, last_position).map(|record| {
                 let report = witnesses.reports.iter().find(|report| report.record == Some(record));

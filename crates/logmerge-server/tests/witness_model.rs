@@ -3,17 +3,19 @@
 //! The log is one list, since Raft and the restart rule have their own model. Any store may record the last position at
 //! any time, so every pattern of outages is covered. At any time all servers may restart on a copy of any prefix of the
 //! log, while one store has lost its disk and any others answer. Such a log must fail its verification if it lacks an
-//! acknowledged entry.
+//! acknowledged entry. At any time any stores may accept a rollback. If they are enough, the others must have no quorum.
 
 use std::collections::BTreeMap;
 
 use logmerge_format::StoreId;
+use logmerge_rpc::messages::{RaftPosition, RecordedWitnesses};
 use logmerge_state::WitnessSet;
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const STORE_COUNT: usize = 6;
 const MAX_LOG_LENGTH: usize = 5;
 const SAFETY: &str = "no verified log lacks an acknowledged entry";
+const ROLLBACK_SAFETY: &str = "no commit can be acknowledged beside a rollback";
 const REPLACEMENT: &str = "a commit is acknowledged without two of the first witnesses";
 
 /// A position is a log length. Zero is the position of a store without a record.
@@ -42,12 +44,16 @@ enum Mutation {
     FinishBeforeRecorded,
     VerifyWithWitnessesAlone,
     CountEmptyStores,
+    /// The rule of version 5.
+    RollBackWithoutWitnesses,
+    RollBackWithFirstWitnesses,
 }
 
 struct WitnessModel {
     /// The first applies initially.
     sets: Vec<WitnessSet>,
     mutation: Option<Mutation>,
+    checks_rollbacks: bool,
 }
 
 fn list_records(records: &[Position]) -> BTreeMap<StoreId, Position> {
@@ -61,7 +67,7 @@ impl WitnessModel {
             stores: (0..store_count).map(StoreId).collect(),
         };
         let sets = vec![create_set([0, 1, 2], 5), create_set([2, 3, 4], 5), create_set([3, 4, 5], 6)];
-        Self { sets, mutation }
+        Self { sets, mutation, checks_rollbacks: false }
     }
 
     fn can_verify_log(&self, set: &WitnessSet, mut answers: BTreeMap<StoreId, Position>) -> bool {
@@ -86,6 +92,33 @@ impl WitnessModel {
         let mut answers = list_records(&records);
         answers.retain(|_, position| *position <= log_length);
         state.log[log_length - 1].iter().all(|&index| self.can_verify_log(&self.sets[index], answers.clone()))
+    }
+
+    /// Whether the stores whose bits are set in `store_mask` suffice for a rollback, and the others for a commit.
+    fn can_commit_beside_rollback(&self, state: &State, store_mask: u32) -> bool {
+        let (accepting_records, other_records): (BTreeMap<_, _>, BTreeMap<_, _>) =
+            list_records(&state.records)
+                .into_iter()
+                .partition(|(store_id, _)| store_mask >> store_id.0 & 1 == 1);
+        let iter_sets = |position: Position| state.log[position - 1].iter().map(|&index| &self.sets[index]);
+        let get_witnesses = |position: Position| RecordedWitnesses {
+            position: RaftPosition { term: 0, index: position as u64 },
+            lists: match self.mutation {
+                Some(Mutation::RollBackWithoutWitnesses) => Vec::new(),
+                Some(Mutation::RollBackWithFirstWitnesses) => vec![self.sets[0].witnesses.clone()],
+                _ => iter_sets(position).map(|set| set.witnesses.clone()).collect(),
+            },
+        };
+        let has_majority = |set: &WitnessSet| {
+            accepting_records.keys().filter(|id| set.stores.contains(id)).count() > set.stores.len() / 2
+        };
+        iter_sets(state.log.len()).all(|set| set.find_recorded_position(&other_records).is_some())
+            && accepting_records.values().max().is_some_and(|position| iter_sets(*position).all(has_majority))
+            && {
+                let witnesses = Vec::from_iter(accepting_records.values().copied().map(get_witnesses));
+                let answers = Vec::from_iter(accepting_records.keys().copied().zip(&witnesses));
+                RecordedWitnesses::list_missing_witnesses(&answers).is_empty()
+            }
     }
 }
 
@@ -129,6 +162,14 @@ impl Model for WitnessModel {
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
+        if self.checks_rollbacks {
+            return vec![Property::always(ROLLBACK_SAFETY, |model: &Self, state: &State| {
+                // More accepting stores leave fewer for a commit, which needs two.
+                let mut store_masks =
+                    (0..1u32 << STORE_COUNT).filter(|mask| (3..=4).contains(&mask.count_ones()));
+                !store_masks.any(|store_mask| model.can_commit_beside_rollback(state, store_mask))
+            })];
+        }
         vec![
             Property::always(SAFETY, |model: &Self, state: &State| {
                 (1..state.acknowledged_position).all(|log_length| {
@@ -157,5 +198,20 @@ fn each_part_of_the_rule_is_needed() {
         let checker = WitnessModel::new(Some(mutation)).checker();
         let checker = checker.finish_when(HasDiscoveries::AllOf([SAFETY].into())).spawn_bfs().join();
         println!("{:?}", checker.assert_any_discovery(SAFETY).into_actions());
+    }
+}
+
+#[test]
+fn rollback_leaves_no_quorum_only_with_the_latest_witnesses() {
+    let check = |mutation| {
+        WitnessModel { checks_rollbacks: true, ..WitnessModel::new(mutation) }.checker().spawn_bfs().join()
+    };
+    check(None).assert_properties();
+    for mutation in [
+        Mutation::RollBackWithoutWitnesses,
+        Mutation::RollBackWithFirstWitnesses,
+        Mutation::FinishBeforeRecorded,
+    ] {
+        println!("{:?}", check(Some(mutation)).assert_any_discovery(ROLLBACK_SAFETY).into_actions());
     }
 }

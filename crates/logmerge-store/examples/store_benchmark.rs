@@ -59,7 +59,11 @@ async fn run_mock_leader(mut listener: Listener, map: ClusterMap) {
                     time: std::time::UNIX_EPOCH,
                     store_count: 3,
                 };
-                ServerResponse::CommittedPosition { record, generations: Vec::new() }
+                ServerResponse::CommittedPosition {
+                    record,
+                    generations: Vec::new(),
+                    witness_lists: Vec::new(),
+                }
             }
             _ => ServerResponse::ClusterMap { map: map.clone(), min_capacity_bytes: None },
         }))

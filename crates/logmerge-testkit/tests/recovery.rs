@@ -530,6 +530,78 @@ async fn partitioned_minority_cannot_override_the_serving_majority() {
     assert_consistent(&cluster, &["kept", "later"]).await;
 }
 
+async fn list_two_witnesses(cluster: &TestCluster) -> Vec<NodeId> {
+    cluster.get_status().await.witnesses.iter().take(2).map(|id| NodeId::Store(id.0)).collect()
+}
+
+/// Leaves [`SURVIVOR`] with three of five stores, and the other servers with two witnesses.
+async fn partition_survivor_from_witnesses(cluster: &TestCluster) {
+    let witnesses = list_two_witnesses(cluster).await;
+    let (serving_stores, other_stores): (Vec<_>, Vec<_>) =
+        (0..5).map(NodeId::Store).partition(|store| witnesses.contains(store));
+    for serving_host in SERVERS[1..].iter().chain(&serving_stores).map(|node| node.to_host()) {
+        cluster.network().partition_hosts(&serving_host, "recovery");
+        for other in other_stores.iter().chain([&SURVIVOR]) {
+            cluster.network().partition_hosts(&serving_host, &other.to_host());
+        }
+    }
+    // The stores must have the witnesses on their disks.
+    for store in other_stores {
+        cluster.restart_node(store).await;
+    }
+    cluster.start_node(SURVIVOR).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollback_is_refused_while_other_servers_reach_two_witnesses() {
+    let (cluster, client) =
+        start_with_stopped_survivor(ClusterOptions { store_count: 5, ..ClusterOptions::default() }).await;
+    partition_survivor_from_witnesses(&cluster).await;
+    assert_refused(&cluster, &[1, 2], "most witnesses do not answer").await;
+    cluster.network().heal_partitions();
+    commit_file(&client, "later").await;
+    assert_consistent(&cluster, &["kept", "later"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollback_continues_when_lost_witnesses_start_on_empty_disks() {
+    let options = ClusterOptions { store_count: 5, ..ClusterOptions::default() };
+    let (cluster, _client) = start_with_stopped_survivor(options).await;
+    let witnesses = list_two_witnesses(&cluster).await;
+    erase_other_servers(&cluster).await;
+    stop_nodes(&cluster, &witnesses).await;
+    cluster.start_node(SURVIVOR).await;
+    assert_refused(&cluster, &[1, 2], "most witnesses do not answer").await;
+    for witness in witnesses {
+        cluster.get_disk(witness).restore_image(&SimulatedDisk::new(0).take_image());
+        cluster.start_node(witness).await;
+    }
+    roll_back(&cluster, &[1, 2]).await;
+    start_servers(&cluster, &[1, 2]).await;
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn rollback_fails_only_the_handles_that_have_made_a_change_before_it() {
+    let (cluster, client) = start_with_stopped_survivor(ClusterOptions::default()).await;
+    let inode = client.lookup(InodeNumber::ROOT, "kept").await.unwrap().inode;
+    let (writer, reader) = (client.open(inode).await.unwrap(), client.open(inode).await.unwrap());
+    writer.append(b"lost").await.unwrap();
+    writer.sync().await.unwrap();
+    recover_from_survivor(&cluster).await;
+
+    assert_refused_and_resume(&client).await;
+    assert_eq!(writer.append(b"later").await.unwrap_err().errno(), libc::EIO);
+    assert_eq!(writer.sync().await.unwrap_err().errno(), libc::EIO);
+    for file in [reader, client.open(inode).await.unwrap()] {
+        for _ in 0..2 {
+            file.write_at(0, b"kept").await.unwrap();
+            file.sync().await.unwrap();
+        }
+    }
+    assert_consistent(&cluster, &["kept"]).await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn recovery_without_a_minority_needs_no_confirmation_and_loses_nothing() {
     let (cluster, _) = stop_with_outdated_survivor().await;

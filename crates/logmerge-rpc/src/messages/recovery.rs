@@ -1,8 +1,9 @@
 //! What the stores remember of the Raft log, and what a recovery would lose.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
-use logmerge_format::StoreId;
+use logmerge_format::{FieldSince, StoreId, VariantSince};
 use serde::{Deserialize, Serialize};
 
 /// A rollback raises the epoch of the cluster map by at least this much, and nothing else does.
@@ -39,6 +40,36 @@ impl WitnessRecord {
     }
 }
 
+/// The witnesses of the current set, or of the old and the new set of a change. Empty before version 6.
+pub type WitnessLists = Vec<Vec<StoreId>>;
+
+/// The witnesses that a leader has named with a store's record. A rollback's record names none, and leaves these in place.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct RecordedWitnesses {
+    /// That record's. `lists` are those of this entry, or later ones.
+    pub position: RaftPosition,
+    pub lists: WitnessLists,
+}
+
+impl RecordedWitnesses {
+    /// Returns the witnesses that are not among `answers`, of each of the latest lists in which those are the majority.
+    ///
+    /// If there are none and `answers` are of over half of the stores, the others cannot record a commit. Nor has the leader changed the
+    /// witnesses since, because a quorum of the old ones records each change first.
+    pub fn list_missing_witnesses(answers: &[(StoreId, &Self)]) -> Vec<StoreId> {
+        let latest =
+            answers.iter().map(|(_, witnesses)| witnesses).max_by_key(|witnesses| witnesses.position);
+        let mut missing_ids = BTreeSet::new();
+        for list in latest.into_iter().flat_map(|witnesses| &witnesses.lists) {
+            let is_missing = |id: &&StoreId| answers.iter().all(|(store_id, _)| store_id != *id);
+            if list.iter().filter(is_missing).count() > list.len() / 2 {
+                missing_ids.extend(list.iter().filter(is_missing));
+            }
+        }
+        missing_ids.into_iter().collect()
+    }
+}
+
 /// A generation that was verified or began with a rollback, and so may have issued ids.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ServedGeneration {
@@ -56,6 +87,8 @@ pub enum WitnessRequest {
     ReplaceRecord {
         expected: Option<WitnessRecord>,
         record: WitnessRecord,
+        #[serde(with = "FieldSince::<6>")]
+        witness_lists: WitnessLists,
     },
     /// From the leader of a verified generation, whose log accounts for `expected`. If the store has that record, it accepts
     /// the writes of the generation of `record` from now on, unless it has diverged from `generations`.
@@ -63,6 +96,8 @@ pub enum WitnessRequest {
         expected: Option<WitnessRecord>,
         record: WitnessRecord,
         generations: Vec<ServedGeneration>,
+        #[serde(with = "FieldSince::<6>")]
+        witness_lists: WitnessLists,
     },
     /// From the coordinator of a confirmed rollback. Replaces a record of an earlier term, unless the store has a leader.
     AcceptRollback {
@@ -72,7 +107,7 @@ pub enum WitnessRequest {
 }
 
 /// A store's durable record after a [`WitnessRequest`].
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct WitnessReport {
     pub store_id: StoreId,
     pub record: Option<WitnessRecord>,
@@ -80,6 +115,8 @@ pub struct WitnessReport {
     pub accepted_nonce: u64,
     /// The time since a leader with a quorum last answered this process.
     pub leader_silence: Option<Duration>,
+    #[serde(with = "FieldSince::<6>")]
+    pub witnesses: RecordedWitnesses,
 }
 
 impl WitnessReport {
@@ -104,7 +141,7 @@ pub struct RecoveryAssessment {
 }
 
 /// No confirmation overrides these.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
 pub enum RecoveryRefusal {
     #[error(
         "the other servers are still serving, since a store reaches their leader. Repair the network, or stop them \
@@ -126,4 +163,11 @@ pub enum RecoveryRefusal {
         /// `None` if that store no longer answers, or has been emptied.
         store_id: Option<StoreId>,
     },
+    #[error(
+        "most witnesses do not answer, so other servers may still commit with them. Start those stores, on an empty data \
+         directory if a disk is lost, or repair the network (store_ids={:?})",
+        Vec::from_iter(.0.iter().map(|store_id| store_id.0))
+    )]
+    #[serde(with = "VariantSince::<6>")]
+    TooFewWitnesses(Vec<StoreId>),
 }

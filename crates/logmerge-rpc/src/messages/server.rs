@@ -150,6 +150,8 @@ pub enum ServerResponse {
     CommittedPosition {
         record: WitnessRecord,
         generations: Vec<ServedGeneration>,
+        #[serde(with = "FieldSince::<6>")]
+        witness_lists: super::WitnessLists,
     },
     /// `None` if another server has a more recent log.
     RecoveryAssessment(Option<RecoveryAssessment>),

@@ -99,12 +99,12 @@ impl Node {
         let witnesses = self.get_witnesses().ok_or(NotLeader)?;
         witnesses.check_record(store_id, record).await?;
         self.wait_for_leader().await.ok_or(NotLeader)?;
-        let record = witnesses.create_record().await?;
+        let (record, witness_lists) = witnesses.create_store_record().await?;
         let generations = match record.generation_nonce == accepted_nonce {
             true => Vec::new(),
             false => witnesses.leadership.list_served_generations().await,
         };
-        Ok(ServerResponse::CommittedPosition { record, generations })
+        Ok(ServerResponse::CommittedPosition { record, generations, witness_lists })
     }
 
     pub(super) async fn handle_request(

@@ -10,9 +10,9 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use logmerge_format::StoreId;
+use logmerge_format::{StoreId, Version};
 use logmerge_raft::{Leadership, NotLeader};
-use logmerge_rpc::messages::{RaftPosition, WitnessRecord, WitnessReport, WitnessRequest};
+use logmerge_rpc::messages::{RaftPosition, WitnessLists, WitnessRecord, WitnessReport, WitnessRequest};
 use logmerge_rpc::{RpcClient, Service, Transport};
 use logmerge_state::{ClusterState, Command, Output, WitnessSet};
 use parking_lot::Mutex;
@@ -53,6 +53,8 @@ pub(crate) struct Witnesses {
     transport: Transport,
     pub leadership: Leadership<ClusterState>,
     configuration: watch::Sender<Configuration>,
+    /// The last sets that this leader has proposed. `configuration` has them only some time after their entry.
+    proposed_sets: Mutex<Option<Vec<WitnessSet>>>,
     positions: Mutex<StorePositions>,
     /// Whether enough stores have answered to verify the log.
     is_log_verified: watch::Sender<bool>,
@@ -75,6 +77,7 @@ impl Witnesses {
             ),
             transport,
             leadership,
+            proposed_sets: Mutex::default(),
             positions: Mutex::default(),
             is_log_verified: watch::Sender::new(!needs_verification),
             recorded_position: watch::Sender::default(),
@@ -138,6 +141,7 @@ impl Witnesses {
 
     /// Returns when acknowledgements wait for the quorums of `sets`.
     pub(super) async fn replace_sets(&self, sets: Vec<WitnessSet>) -> Result<(), NotLeader> {
+        *self.proposed_sets.lock() = Some(sets.clone());
         let output = self.leadership.propose(Command::SetWitnessSets(sets.clone())).await?;
         assert_eq!(output, Output::Done, "the witness sets are invalid");
         let mut changes = self.configuration.subscribe();
@@ -164,6 +168,17 @@ impl Witnesses {
     pub async fn create_record(&self) -> Result<WitnessRecord, NotLeader> {
         let store_count = self.configuration.borrow().store_count;
         self.leadership.create_witness_record(store_count).await
+    }
+
+    /// Like [`Self::create_record`]. Also returns the witnesses of the record's entry, or later ones.
+    pub(super) async fn create_store_record(&self) -> Result<(WitnessRecord, WitnessLists), NotLeader> {
+        let record = self.create_record().await?;
+        if self.leadership.version() < Version::RECORDED_WITNESSES {
+            return Ok((record, Vec::new()));
+        }
+        let (proposed_sets, configuration) = (self.proposed_sets.lock(), self.configuration.borrow());
+        let sets = proposed_sets.as_ref().unwrap_or(&configuration.sets);
+        Ok((record, sets.iter().map(|set| set.witnesses.clone()).collect()))
     }
 
     fn update_position(&self, store_id: StoreId, position: RaftPosition) {
@@ -247,9 +262,11 @@ impl Witnesses {
                 break;
             }
             self.check_record(store_id, report.record).await?;
+            let (record, witness_lists) = self.create_store_record().await?;
             let request = WitnessRequest::AcceptGeneration {
                 expected: report.record,
-                record: self.create_record().await?,
+                record,
+                witness_lists,
                 generations: self.leadership.list_served_generations().await,
             };
             _ = client.call(&request, lease).await;
@@ -307,10 +324,8 @@ impl Witnesses {
                 _ => self.check_record(store_id, report.record).await?,
             }
             required_position.wait_for(|required| *required > position).await.expect("self owns the sender");
-            request = WitnessRequest::ReplaceRecord {
-                expected: report.record,
-                record: self.create_record().await?,
-            };
+            let (record, witness_lists) = self.create_store_record().await?;
+            request = WitnessRequest::ReplaceRecord { expected: report.record, record, witness_lists };
         }
     }
 }

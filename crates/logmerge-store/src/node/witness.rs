@@ -9,9 +9,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::time::{Duration, SystemTime};
 
+use logmerge_format::{StoreId, Version};
 use logmerge_rpc::messages::{
-    RaftPosition, ServedGeneration, ServerRequest, ServerResponse, WitnessRecord, WitnessReport,
-    WitnessRequest,
+    REPLICA_COUNT, RaftPosition, RecordedWitnesses, ServedGeneration, ServerRequest, ServerResponse,
+    WitnessLists, WitnessRecord, WitnessReport, WitnessRequest,
 };
 use logmerge_runtime::{Disk, DiskFile, replace_file};
 use parking_lot::Mutex;
@@ -27,12 +28,22 @@ const FILE_NAME: &str = "log-position";
 type StoredRecord = [u64; 5];
 /// Without the generation nonce.
 type StoredRecordVersion2 = [u64; 4];
+const RECORD_BYTES: usize = size_of::<(StoredRecord, u64)>();
+/// From version 6 these follow the record in its sector, with their own checksum: term, index, and two lists of witnesses. Each is a
+/// store id plus one, or zero for none.
+type StoredWitnesses = [u64; 2 + 2 * REPLICA_COUNT];
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct FileContents {
+    record: Option<WitnessRecord>,
+    witnesses: RecordedWitnesses,
+}
 
 pub(super) struct Witness {
     file: Mutex<Arc<dyn DiskFile>>,
-    /// Held from the comparison with `record` until its replacement.
+    /// Held from the comparison with `contents` until its replacement.
     write_permit: Arc<tokio::sync::Mutex<()>>,
-    record: Mutex<Option<WitnessRecord>>,
+    contents: Mutex<FileContents>,
     /// The file has been neither read nor replaced since the start.
     is_unreadable: AtomicBool,
     leader_answer_time: Mutex<Option<Instant>>,
@@ -40,9 +51,30 @@ pub(super) struct Witness {
     accepted_nonce: AtomicU64,
 }
 
-fn read_record(file: &dyn DiskFile) -> io::Result<Option<WitnessRecord>> {
-    let mut bytes = vec![0; size_of::<(StoredRecord, u64)>().min(file.get_length()? as usize)];
-    file.read_exact_at(&mut bytes, 0).map(|()| decode_record(&bytes))
+fn read_record(file: &dyn DiskFile) -> io::Result<FileContents> {
+    let max_length = RECORD_BYTES + size_of::<(StoredWitnesses, u64)>();
+    let mut bytes = vec![0; max_length.min(file.get_length()? as usize)];
+    file.read_exact_at(&mut bytes, 0)?;
+    let witnesses = bytes.get(RECORD_BYTES..).and_then(decode_witnesses).unwrap_or_default();
+    Ok(FileContents { record: decode_record(&bytes), witnesses })
+}
+
+fn decode_witnesses(bytes: &[u8]) -> Option<RecordedWitnesses> {
+    let [term, index, slots @ ..]: StoredWitnesses = decode_with_checksum(bytes)?;
+    let decode_list = |slots: &[u64]| {
+        Vec::from_iter(slots.iter().filter_map(|slot| Some(StoreId(slot.checked_sub(1)? as u32))))
+    };
+    let lists = slots.chunks(REPLICA_COUNT).map(decode_list).filter(|list| !list.is_empty()).collect();
+    Some(RecordedWitnesses { position: RaftPosition { term, index }, lists })
+}
+
+fn encode_witnesses(RecordedWitnesses { position, lists }: &RecordedWitnesses) -> Vec<u8> {
+    let mut stored = StoredWitnesses::default();
+    stored[..2].copy_from_slice(&[position.term, position.index]);
+    for (slots, list) in stored[2..].chunks_mut(REPLICA_COUNT).zip(lists) {
+        slots.iter_mut().zip(list).for_each(|(slot, store_id)| *slot = u64::from(store_id.0) + 1);
+    }
+    encode_with_checksum(&stored)
 }
 
 fn decode_record(bytes: &[u8]) -> Option<WitnessRecord> {
@@ -60,12 +92,20 @@ fn decode_record(bytes: &[u8]) -> Option<WitnessRecord> {
     })
 }
 
-fn write_record(disk: &dyn Disk, file: &mut Arc<dyn DiskFile>, record: WitnessRecord) -> io::Result<()> {
+fn write_record(
+    disk: &dyn Disk,
+    file: &mut Arc<dyn DiskFile>,
+    record: WitnessRecord,
+    witnesses: &RecordedWitnesses,
+) -> io::Result<()> {
     let WitnessRecord { position, generation_nonce, time, store_count } = record;
     let time_seconds = time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_secs();
     let stored: StoredRecord =
         [position.term, position.index, time_seconds, store_count.into(), generation_nonce];
-    let bytes = encode_with_checksum(&stored);
+    let mut bytes = encode_with_checksum(&stored);
+    if !witnesses.lists.is_empty() {
+        bytes.extend(encode_witnesses(witnesses));
+    }
     // A write in place needs no free space, but fails if its page is unreadable.
     if file.write_all_at(&bytes, 0).and_then(|()| file.sync_data()).is_err() {
         let result = replace_file(disk, FILE_NAME, &bytes);
@@ -82,10 +122,10 @@ impl Witness {
             Err(error) if error.kind() == io::ErrorKind::NotFound => disk.create_file(FILE_NAME),
             result => result,
         }?;
-        let record = read_record(&*file);
+        let contents = read_record(&*file);
         Ok(Self {
-            is_unreadable: record.is_err().into(),
-            record: Mutex::new(record.ok().flatten()),
+            is_unreadable: contents.is_err().into(),
+            contents: Mutex::new(contents.unwrap_or_default()),
             file: Mutex::new(file),
             write_permit: Arc::default(),
             leader_answer_time: Mutex::default(),
@@ -93,18 +133,27 @@ impl Witness {
         })
     }
 
-    /// Stores `record` in place of an earlier one of its generation, or of `expected`. Blocks.
+    fn get_record(&self) -> Option<WitnessRecord> {
+        self.contents.lock().record
+    }
+
+    /// Stores `record` in place of an earlier one of its generation, or of `expected`. Empty `lists` keep the stored ones. Blocks.
     fn replace_record(
         &self,
         disk: &dyn Disk,
         expected: Option<WitnessRecord>,
         record: WitnessRecord,
+        lists: WitnessLists,
     ) -> io::Result<()> {
-        let current = *self.record.lock();
+        let current = self.get_record();
         let same_generation = current.filter(|current| current.generation_nonce == record.generation_nonce);
         if same_generation.map_or(current == expected, |current| current.position < record.position) {
-            write_record(disk, &mut self.file.lock(), record)?;
-            *self.record.lock() = Some(record);
+            let witnesses = match lists.is_empty() {
+                true => self.contents.lock().witnesses.clone(),
+                false => RecordedWitnesses { position: record.position, lists },
+            };
+            write_record(disk, &mut self.file.lock(), record, &witnesses)?;
+            *self.contents.lock() = FileContents { record: Some(record), witnesses };
             self.is_unreadable.store(false, Ordering::SeqCst);
         }
         Ok(())
@@ -114,9 +163,14 @@ impl Witness {
 impl NodeState {
     fn create_witness_report(&self) -> WitnessReport {
         let leader_silence = self.witness.leader_answer_time.lock().map(|time| time.elapsed());
+        let FileContents { record, witnesses } = self.witness.contents.lock().clone();
+        // A store can crash before its identity has the version of its record.
+        let can_encode_witnesses =
+            self.environment.cluster_version.get_known_version() >= Version::RECORDED_WITNESSES;
         WitnessReport {
             store_id: self.store_id,
-            record: *self.witness.record.lock(),
+            record,
+            witnesses: if can_encode_witnesses { witnesses } else { RecordedWitnesses::default() },
             accepted_nonce: self.witness.accepted_nonce.load(Ordering::SeqCst),
             leader_silence,
         }
@@ -131,8 +185,8 @@ impl NodeState {
             let witness = self.witness.clone();
             let reload_record = move |_: &BlockStorage| {
                 let _permit = permit;
-                if let Ok(record) = read_record(&**witness.file.lock()) {
-                    *witness.record.lock() = record;
+                if let Ok(contents) = read_record(&**witness.file.lock()) {
+                    *witness.contents.lock() = contents;
                     witness.is_unreadable.store(false, Ordering::SeqCst);
                 }
             };
@@ -160,11 +214,16 @@ impl NodeState {
         }
     }
 
-    async fn replace_record(&self, expected: Option<WitnessRecord>, record: WitnessRecord) {
+    async fn replace_record(
+        &self,
+        expected: Option<WitnessRecord>,
+        record: WitnessRecord,
+        lists: WitnessLists,
+    ) {
         let (witness, permit) = (self.witness.clone(), self.witness.write_permit.clone().lock_owned().await);
         let replace_record = move |storage: &BlockStorage| {
             let _permit = permit;
-            witness.replace_record(storage.disk(), expected, record)
+            witness.replace_record(storage.disk(), expected, record, lists)
         };
         if let Err(error) = self.storage.run_blocking(replace_record).await {
             tracing::warn!(store_id = self.store_id.0, %error, "write log position failed");
@@ -175,19 +234,19 @@ impl NodeState {
     pub(super) async fn handle_witness_request(&self, request: WitnessRequest) -> WitnessReport {
         match request {
             WitnessRequest::GetReport => {}
-            WitnessRequest::ReplaceRecord { expected, record } => {
+            WitnessRequest::ReplaceRecord { expected, record, witness_lists } => {
                 *self.witness.leader_answer_time.lock() = Some(Instant::now());
                 // The comparison with a new generation needs the current record.
                 if self.check_generation(record.generation_nonce).is_ok()
                     || self.get_generation_nonce().is_none_or(|nonce| nonce == record.generation_nonce)
                 {
-                    self.replace_record(expected, record).await;
+                    self.replace_record(expected, record, witness_lists).await;
                 }
             }
-            WitnessRequest::AcceptGeneration { expected, record, generations } => {
-                if *self.witness.record.lock() == expected {
+            WitnessRequest::AcceptGeneration { expected, record, generations, witness_lists } => {
+                if self.witness.get_record() == expected {
                     self.join_generation(record.generation_nonce, Some(generations)).await;
-                    self.replace_record(expected, record).await;
+                    self.replace_record(expected, record, witness_lists).await;
                 }
             }
             WitnessRequest::AcceptRollback { record, generations } => {
@@ -198,7 +257,7 @@ impl NodeState {
                     self.accept_generations(generations).await;
                     self.is_index_outdated
                         .fetch_or(self.highest_epoch.load(Ordering::SeqCst) > 0, Ordering::SeqCst);
-                    self.replace_record(report.record, record).await;
+                    self.replace_record(report.record, record, Vec::new()).await;
                 }
             }
         }
@@ -222,7 +281,7 @@ impl NodeState {
     /// Stops the store if it has diverged from `generations`, and otherwise upgrades its directory and stores their nonces.
     async fn accept_generations(&self, generations: Vec<ServedGeneration>) {
         let permit = self.witness.write_permit.clone().lock_owned().await;
-        let record = *self.witness.record.lock();
+        let record = self.witness.get_record();
         let version = self.environment.cluster_version.get_known_version();
         let find_diverged_generation = self.storage.run_blocking(move |storage| {
             let _permit = permit;
@@ -258,24 +317,24 @@ impl NodeState {
     }
 
     pub(super) fn get_generation_nonce(&self) -> Option<u64> {
-        self.witness.record.lock().map(|record| record.generation_nonce)
+        self.witness.get_record().map(|record| record.generation_nonce)
     }
 
     /// Stores the leader's current position, and returns the nonce of its generation.
     pub(super) async fn record_position(&self) -> u64 {
-        let (expected, record) = self.exchange_position().await;
-        self.replace_record(expected, record).await;
+        let (expected, record, witness_lists) = self.exchange_position().await;
+        self.replace_record(expected, record, witness_lists).await;
         record.generation_nonce
     }
 
-    /// Waits for a leader that accepts this store's record. Returns that record and the leader's.
-    pub(super) async fn exchange_position(&self) -> (Option<WitnessRecord>, WitnessRecord) {
+    /// Waits for a leader that accepts this store's record. Returns that record, the leader's, and its witnesses.
+    pub(super) async fn exchange_position(&self) -> (Option<WitnessRecord>, WitnessRecord, WitnessLists) {
         loop {
             self.wait_for_record_or_verified_leader().await;
             // The call is repeated until a leader answers, which must not be shown an outdated record.
             let (mut record, accepted_nonce) = (None, self.witness.accepted_nonce.load(Ordering::SeqCst));
             let create_request = || {
-                record = *self.witness.record.lock();
+                record = self.witness.get_record();
                 ServerRequest::ExchangePosition {
                     store_id: self.store_id,
                     address: self.address.clone(),
@@ -284,10 +343,15 @@ impl NodeState {
                 }
             };
             let result = self.server_client.call_with_current_request(create_request).await;
-            if let Ok(ServerResponse::CommittedPosition { record: leader_record, generations }) = result {
+            if let Ok(ServerResponse::CommittedPosition {
+                record: leader_record,
+                generations,
+                witness_lists,
+            }) = result
+            {
                 let nonce = leader_record.generation_nonce;
                 self.join_generation(nonce, (nonce != accepted_nonce).then_some(generations)).await;
-                return (record, leader_record);
+                return (record, leader_record, witness_lists);
             }
             tracing::error!(store_id = self.store_id.0, ?result, "exchange log position failed");
             sleep(self.get_lease()).await;

@@ -87,7 +87,11 @@ impl LeaderState {
                     time: std::time::UNIX_EPOCH,
                     store_count: self.map.store_addresses.len() as u32,
                 };
-                ServerResponse::CommittedPosition { record, generations: Vec::new() }
+                ServerResponse::CommittedPosition {
+                    record,
+                    generations: Vec::new(),
+                    witness_lists: Vec::new(),
+                }
             }
             ServerRequest::ReportStore(report) => {
                 self.reports.insert(report.store_id, report);
