@@ -208,6 +208,7 @@ impl<'a> Evaluation<'a> {
             let mut pending = PendingRevocation::for_request(waiter, lock, self.table.get_time());
             if is_optional {
                 (pending.dependents, pending.is_awaited) = (Dependents::new(), true);
+                pending.sent_at = self.table.get_message_time();
             }
             self.table.send_revocation(partition, holder_id, pending, lock, requester);
         }

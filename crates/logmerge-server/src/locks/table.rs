@@ -67,7 +67,9 @@ pub(crate) struct LockTable {
     /// The latest clock reading of any release or report.
     pub(super) hybrid_time: AtomicU64,
     last_arrival_number: AtomicU64,
+    /// Of the last tick.
     time_nanos: AtomicU64,
+    message_time_nanos: AtomicU64,
     timeouts: LockTimeouts,
     release_steps: Counter,
 }
@@ -95,6 +97,7 @@ impl LockTable {
             hybrid_time: AtomicU64::new(0),
             last_arrival_number: AtomicU64::new(0),
             time_nanos: AtomicU64::new(now.as_nanos() as u64),
+            message_time_nanos: AtomicU64::new(0),
             timeouts: settings.compute_lock_timeouts(),
             release_steps: metrics.register_metric(
                 "lock_release_steps",
@@ -105,6 +108,15 @@ impl LockTable {
 
     pub fn get_time(&self) -> Duration {
         Duration::from_nanos(self.time_nanos.load(Ordering::Relaxed))
+    }
+
+    /// Call it before each message. The timeout of an optional revocation is shorter than a tick.
+    pub fn set_message_time(&self, now: Duration) {
+        self.message_time_nanos.store(now.as_nanos() as u64, Ordering::Relaxed);
+    }
+
+    pub(super) fn get_message_time(&self) -> Duration {
+        Duration::from_nanos(self.message_time_nanos.load(Ordering::Relaxed)).max(self.get_time())
     }
 
     pub(super) fn is_offer_overdue(&self, revocation: &PendingRevocation) -> bool {

@@ -123,7 +123,8 @@ impl<'a> ShardStream<'a> {
 
     fn apply_message(&self, host: &ShardHost, message: ClientShardMessage) -> Result<(), ConnectionError> {
         let start_time = Instant::now();
-        let result = self.shard.handle_message(&self.lock_stream, message);
+        let now = host.environment().clock.get_monotonic_time();
+        let result = self.shard.handle_message(&self.lock_stream, message, now);
         host.metrics.busy_nanos.inc_by(start_time.elapsed().as_nanos() as u64);
         self.check_protocol(result)
     }

@@ -226,7 +226,9 @@ impl Shard {
         &self,
         stream: &Arc<LockStream>,
         message: ClientShardMessage,
+        now: Duration,
     ) -> Result<(), MessageError> {
+        self.locks.set_message_time(now);
         match message {
             ClientShardMessage::Lock(message) if !self.is_collecting.load(Ordering::Acquire) => {
                 self.apply_lock_message(stream, message).map_err(MessageError::Protocol)
