@@ -201,7 +201,9 @@ impl Directory {
         let names: Vec<_> = entries.iter().map(|entry| entry.name.as_os_str()).collect();
         let offsets =
             self.cursors.record_batch(offset, &cursor, &names).await.map_err(convert_cursor_error)?;
-        *self.next_offsets.lock() = offsets.clone();
+        // The reply for an empty directory has `.` and `..`, so the kernel continues after those.
+        let is_empty = offset == DOT_ENTRY_COUNT && offsets.is_empty();
+        *self.next_offsets.lock() = if is_empty { offset..offset + 1 } else { offsets.clone() };
         Ok(entries.into_iter().zip(offsets).collect())
     }
 

@@ -57,6 +57,12 @@ struct Miss {
     event_bits: u8,
 }
 
+impl Miss {
+    fn has_event(&self, event: Event) -> bool {
+        self.event_bits & 1 << event as u8 != 0
+    }
+}
+
 /// A miss, with the counts of a watch from which it sees an event.
 #[derive(Clone, Copy)]
 struct Observer {
@@ -71,6 +77,8 @@ struct Watch {
     observers: SmallVec<[Observer; 2]>,
     used_names: NameCounter,
     changed_names: NameCounter,
+    /// Those that were present. A creation says nothing about what follows the lookup of an inode.
+    changed_entries: NameCounter,
     /// The used names that do not count as traversed.
     discounted_name_count: u32,
     /// Consecutive misses on names that were present.
@@ -142,7 +150,7 @@ impl History {
             let index = observer.miss_number.checked_sub(self.first_miss_number);
             let Some(miss) = index.and_then(|index| self.misses.get_mut(index as usize)) else { continue };
             for event in list_events(&mut self.footprints, observer, miss) {
-                if miss.pending_context.is_none() && miss.event_bits & 1 << event as u8 == 0 {
+                if miss.pending_context.is_none() && !miss.has_event(event) {
                     miss.event_bits |= 1 << event as u8;
                     miss.contexts
                         .into_iter()
@@ -228,9 +236,20 @@ impl MissHistory {
             });
         }
         let shape = Some(compute_name_shape(suffix));
+        // A loop treats the files of one directory alike, whatever the client does with such names elsewhere.
+        let misses = watch.observers.iter().filter(|observer| !observer.is_child).filter_map(|observer| {
+            history.misses.get(observer.miss_number.checked_sub(history.first_miss_number)? as usize)
+        });
+        let similar_context = Some(MissContext::Name { shape, mode, is_present: true });
+        let changed_miss = (misses.rev().find(|miss| miss.contexts[0] == similar_context))
+            .filter(|miss| miss.has_event(Event::Change));
         let [absent, present] = [false, true].map(|is_present| {
             let mut footprint =
                 history.footprints.predict_footprint(MissContext::Name { shape, mode, is_present });
+            if let Some((footprint, miss)) = footprint.as_mut().zip(changed_miss).filter(|_| is_present) {
+                (footprint.change, footprint.changes_name) =
+                    (Likelihood::High, miss.has_event(Event::NameChange));
+            }
             if watch.is_listed || watch.used_names.count > 1 {
                 let change = if is_present { Likelihood::Low } else { Likelihood::Medium };
                 let footprint = footprint.get_or_insert(Footprint { change, ..Footprint::default() });
@@ -372,7 +391,9 @@ impl MissHistory {
         watch.used_names.add_name(name);
         if is_change {
             watch.changed_names.add_name(name);
+            entry.inspect(|_| watch.changed_entries.add_name(name));
         }
+        let changes_most_entries = watch.changed_entries.count > watch.used_names.count / 2;
         // A traversal may outlast the periods of its miss.
         watch.is_idle &= !watch.is_listed;
         let (use_count, change_count, is_listed) =
@@ -414,7 +435,7 @@ impl MissHistory {
         if let Some(miss_number) = resolved_miss_number {
             self.watch_inode(&mut history.watches, inode).add_observer(miss_number, true, 2);
         }
-        if change_count > use_count / 2 {
+        if changes_most_entries {
             footprint.change = Likelihood::High;
         }
         if history.found_inodes.len() == MAX_FOUND_INODES {

@@ -3,7 +3,8 @@
 
 use logmerge_format::{ClientId, EntryValue, InodeGroup, InodeNumber, Key, KeyFields, KeyKind, KeyRange};
 use logmerge_rpc::messages::{
-    Footprint, Likelihood, LockMode, MAX_PREFETCHED_INODES, PrefetchSource, Revocation,
+    Footprint, Likelihood, LockMode, MAX_PREFETCHED_INODES, MAX_SMALL_DIRECTORY_ENTRIES, PrefetchSource,
+    Revocation, list_few_subdirectories,
 };
 use logmerge_runtime::HashSet;
 
@@ -13,8 +14,6 @@ use crate::items::Changes;
 use crate::keys::{BLOCK_INODE_COUNT, get_retained_mode, get_spanned_inodes};
 use crate::locks::{IdleLock, LockView};
 
-/// A directory that is being written is offered repeatedly only up to this many entries.
-const MAX_SMALL_DIRECTORY_ENTRIES: usize = 32;
 /// The newest entries of a new directory that are offered with its name.
 const NEWEST_ENTRY_COUNT: usize = 2;
 /// Consecutive revocations of single names, by one client in one directory, at which further such names are offered.
@@ -49,6 +48,8 @@ struct OfferBuilder<'a> {
     required: &'a KeyRange,
     /// The requester only reads, and gets the items of the offers.
     is_for_reader: bool,
+    /// The requester lists what it gets, and so may remove whole trees.
+    is_recursive: bool,
     offers: Vec<IdleLock>,
     walked_directory: Option<InodeNumber>,
 }
@@ -59,8 +60,8 @@ impl PrefetchSource for OfferBuilder<'_> {
         let Some(KeyFields { inode, kind, .. }) = range.start.parse_fields() else { return Vec::new() };
         let entries = self.view.list_cached_entries(inode, range, MAX_PREFETCHED_INODES);
         let is_offered = (entries.len() <= MAX_SMALL_DIRECTORY_ENTRIES || !self.keeps_names(inode, range))
-            && (self.try_offer(range, mode)
-                || mode == LockMode::Exclusive && self.try_offer(range, LockMode::Shared));
+            && (mode == LockMode::Exclusive && self.try_exclusive_offer(inode, range)
+                || self.try_offer(range, if mode == LockMode::Exclusive { LockMode::Shared } else { mode }));
         if is_offered {
             return entries.into_iter().map(|(_, entry)| entry).collect();
         }
@@ -90,6 +91,30 @@ impl OfferBuilder<'_> {
         }
         let check = if self.is_for_reader { LockView::check_transferable } else { LockView::check_idle };
         check(&view, range.clone(), mode).map(|lock| self.offers.push(lock)).is_ok()
+    }
+
+    /// Like `try_offer`, but the names of the subdirectories of `directory` that this client has used recently are offered shared.
+    /// Others walk through those too, and the requester probably changes only the names beside them.
+    fn try_exclusive_offer(&mut self, directory: InodeNumber, range: &KeyRange) -> bool {
+        let is_guess = !self.is_recursive
+            && !range.is_single_name()
+            && range.overlaps(&KeyRange::for_kind(directory, KeyKind::DirectoryEntry));
+        let mut walked = if is_guess { list_few_subdirectories(self, directory) } else { Vec::new() };
+        walked.retain(|(name, entry)| {
+            let child = InodeNumber(entry.inode);
+            range.contains(name) && self.view.locks.recent_uses().is_recently_used(child..=child)
+        });
+        let (offer_count, mut start) = (self.offers.len(), range.start.clone());
+        let mut parts = Vec::new();
+        for name in walked.into_iter().map(|(name, _)| KeyRange::for_key(name)) {
+            let preceding =
+                KeyRange::new(std::mem::replace(&mut start, name.end.clone()), name.start.clone());
+            parts.extend([(preceding, LockMode::Exclusive), (name, LockMode::Shared)]);
+        }
+        parts.push((KeyRange::new(start, range.end.clone()), LockMode::Exclusive));
+        let is_offered = parts.iter().all(|(part, mode)| part.is_empty() || self.try_offer(part, *mode));
+        self.offers.truncate(if is_offered { usize::MAX } else { offer_count });
+        is_offered
     }
 
     /// A client that keeps writing in a large directory offers it once, since it would have to take it back each time.
@@ -163,9 +188,9 @@ impl OfferBuilder<'_> {
         };
         if adjacent_mode == Some(LockMode::Shared)
             && (retained.is_none() || is_offered(required))
-            && !is_offered(&names)
+            && !is_offered(&KeyRange::for_key(required.end.clone()))
         {
-            self.try_offer(&names, LockMode::Exclusive);
+            self.try_exclusive_offer(directory, &names);
         }
     }
 
@@ -260,6 +285,7 @@ impl OfferHistory {
             history: self,
             required,
             is_for_reader: requester.is_some() && revocation.retained == Some(LockMode::Shared),
+            is_recursive: revocation.prefetch.select_footprint(true).has_listing(),
             offers: Vec::new(),
             walked_directory: None,
         };

@@ -17,7 +17,7 @@ const CHECKED_COUNT: usize = 8;
 const CALL_LIMITS: [(&str, u64, u128); 9] = [
     ("stat of a directory", 1, 24),
     ("readdir", 1, 24),
-    ("rm -r", 3, 24),
+    ("rm -r", 1, 18),
     ("rename of a directory", 2, 24),
     ("link", 1, 18),
     ("append", 1, 18),
@@ -112,6 +112,97 @@ async fn hand_offs_stay_within_their_lock_requests() {
         exceeded.extend(costs.iter().rev().take(CHECKED_COUNT).any(is_exceeded).then_some(call));
     }
     assert!(exceeded.is_empty(), "calls are over their limits (calls={exceeded:?})");
+}
+
+/// Asserts the lock requests of the last repetitions. `run_repetition` gets a new directory of client 0, and returns its requests.
+async fn assert_repeated_requests(expected_count: u64, run_repetition: impl AsyncFn(&Harness, &str) -> u64) {
+    let (harness, mut request_counts) = (&Harness::start([]).await, Vec::new());
+    for index in 0..REPETITION_COUNT {
+        let directory = format!("node-0/work/N{index}");
+        harness.get_mount(0).create_directory(&directory).await;
+        request_counts.push(Box::pin(run_repetition(harness, &directory)).await);
+    }
+    assert_eq!(request_counts[REPETITION_COUNT - CHECKED_COUNT..], [expected_count; CHECKED_COUNT]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn walks_through_subdirectories_need_no_request_after_another_client_creates_beside_them() {
+    assert_repeated_requests(0, async |harness, directory| {
+        let paths = ["a", "b", "c", "d", "e"].map(|name| format!("{directory}/{name}"));
+        for path in &paths {
+            harness.get_mount(0).create_directory(path).await;
+        }
+        let mut request_count = 0;
+        for index in 1..4 {
+            assert!(harness.get_mount(index).is_present(&paths[0]).await);
+        }
+        for index in 1..4 {
+            let mount = harness.get_mount(index);
+            for name in ["log", "output"] {
+                mount.write_file(&format!("{directory}/{name}.{index}"), 100).await;
+            }
+            for path in &paths {
+                request_count += measure_call(mount, mount.is_present(path)).await.0;
+            }
+        }
+        request_count
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_after_a_lookup_needs_no_request_for_the_time() {
+    assert_repeated_requests(0, async |harness, directory| {
+        let [writer, reader] = [1, 0].map(|index| harness.get_mount(index));
+        for name in ["output", "log", "status"] {
+            writer.write_file(&format!("{directory}/{name}"), 100).await;
+        }
+        reader.check_file(&format!("{directory}/status"), 100).await;
+        let list_directory = async {
+            reader.get_attributes(directory).await;
+            assert_eq!(reader.list_directory(directory).await.len(), 3);
+        };
+        measure_call(reader, list_directory).await.0
+    })
+    .await;
+}
+
+/// The client only reads most files with such names, so their shape predicts no change.
+#[tokio::test(start_paused = true)]
+async fn loop_that_changes_files_takes_one_request_for_each_after_the_first() {
+    assert_repeated_requests(3, async |harness, directory| {
+        let (caller, mut request_count) = (harness.get_mount(0), 0);
+        let paths = |name| [1, 2, 3, 4].map(|index| format!("{directory}/{name}/{index}.bam"));
+        for name in ["read", "changed"] {
+            caller.create_directory(&format!("{directory}/{name}")).await;
+            for (index, path) in paths(name).iter().enumerate() {
+                harness.get_mount(1 + index).write_file(path, 100).await;
+            }
+        }
+        for path in paths("read") {
+            caller.check_file(&path, 100).await;
+        }
+        for (index, path) in paths("changed").iter().enumerate() {
+            let count = measure_call(caller, caller.set_permissions(path, 0o444)).await.0;
+            request_count += if index > 0 { count } else { 0 };
+        }
+        request_count
+    })
+    .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn listing_of_an_empty_busy_directory_takes_one_request() {
+    assert_repeated_requests(1, async |harness, directory| {
+        for index in 1..6 {
+            let (writer, path) = (harness.get_mount(index), format!("{directory}/{index}"));
+            writer.write_file(&path, 100).await;
+            writer.remove_entry(&path, false).await;
+        }
+        let lister = harness.get_mount(0);
+        measure_call(lister, async { assert!(lister.list_directory(directory).await.is_empty()) }).await.0
+    })
+    .await;
 }
 
 /// A revocation is what a silent lister would leave unanswered.

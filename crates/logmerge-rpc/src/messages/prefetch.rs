@@ -3,7 +3,7 @@
 //! 1. A name moves with its inode. For a directory that is only its attributes, which are all that a path walk reads.
 //! 2. The other names of the directory, or the names below it, move if the [`Footprint`] has them.
 //! 3. A small directory moves with the names of its few subdirectories, through one of which a path walk continues. So does a
-//!    directory's only file.
+//!    directory's only file. A client that uses several names there gets more subdirectories, also if others hold the remaining names.
 //! 4. A reader's recursion stops at a directory that further clients use. Otherwise one listing of the root would take locks that
 //!    all their writes need.
 //!
@@ -21,6 +21,9 @@ pub const MAX_PREFETCHED_INODES: usize = 256;
 /// The limits of rule 3 on the entries and subdirectories of a directory.
 const MAX_WALKED_ENTRIES: usize = 8;
 const MAX_WALKED_SUBDIRECTORIES: usize = 3;
+/// The same limits for a client that uses several names of the directory.
+pub const MAX_SMALL_DIRECTORY_ENTRIES: usize = 32;
+const MAX_SHARED_SUBDIRECTORIES: usize = 8;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Likelihood {
@@ -113,13 +116,23 @@ impl Footprint {
                 &KeyRange::for_kind(directory, KeyKind::DirectoryTime),
                 LockMode::ConcurrentWrite,
             );
+        } else if self.siblings.is_some() && self.is_recursive {
+            // `opendir` calls `fstat`.
+            source.take_range(&KeyRange::for_kind(directory, KeyKind::DirectoryTime), LockMode::Shared);
         }
     }
 
     /// Takes what follows the attributes of `directory` in a path walk.
     pub fn follow_directory(&self, source: &mut impl PrefetchSource, directory: InodeNumber) {
         if let Some(mode) = self.children {
-            let entries = source.take_range(&KeyRange::for_directory(directory), mode);
+            let mut entries = source.take_range(&KeyRange::for_directory(directory), mode);
+            if !self.lists_children {
+                for (name, entry) in list_few_subdirectories(source, directory) {
+                    if entries.iter().all(|taken| taken.inode != entry.inode) {
+                        entries.extend(source.take_range(&KeyRange::for_key(name), LockMode::Shared));
+                    }
+                }
+            }
             self.to_child_footprint().follow_entries(source, entries, mode);
         } else {
             take_subdirectories(source, directory, MAX_WALKED_ENTRIES);
@@ -142,6 +155,17 @@ impl Footprint {
             }
         }
     }
+}
+
+/// The known subdirectories of a small directory, unless there are more than `MAX_SHARED_SUBDIRECTORIES`.
+pub fn list_few_subdirectories(
+    source: &mut impl PrefetchSource,
+    directory: InodeNumber,
+) -> Vec<(Key, EntryValue)> {
+    let mut entries = source.list_entries(directory, MAX_SMALL_DIRECTORY_ENTRIES + 1);
+    let is_small = entries.len() <= MAX_SMALL_DIRECTORY_ENTRIES;
+    entries.retain(|(_, entry)| is_small && entry.is_directory());
+    if entries.len() <= MAX_SHARED_SUBDIRECTORIES { entries } else { Vec::new() }
 }
 
 /// Applies rule 3, breadth first, to as many directories as each may have entries.
