@@ -146,3 +146,25 @@ async fn burst_of_closes_behind_an_early_release_causes_no_fence() {
     assert_eq!(get_counter(&writer, "client_fences"), 0);
     assert_eq!(reader.check_open_elsewhere(last_inode).await, Ok(false));
 }
+
+#[tokio::test(start_paused = true)]
+async fn release_of_a_committed_key_passes_an_early_release() {
+    let (cluster, [writer, reader, other_reader]) = start_cluster(Settings::default()).await;
+    let inode = create_inode(&writer).await;
+    let [dirty_key, clean_key] = [b"dirty", b"clean"].map(|name| Key::for_entry(inode, name));
+    put_item(&writer, &clean_key, "committed").await;
+    writer.commit().await.unwrap();
+    put_item(&writer, &dirty_key, "written").await;
+    let (leader, commit_count) = (cluster.wait_for_leader().await, get_counter(&writer, "client_commits"));
+    for follower in (0..3).map(NodeId::Server).filter(|server| *server != leader) {
+        cluster.network().set_send_delay(&follower.to_host(), Duration::from_millis(200));
+    }
+    let read_clean_key = async {
+        wait_for_early_release(&writer).await;
+        let start_time = tokio::time::Instant::now();
+        assert_eq!(get_item(&other_reader, &clean_key).await.unwrap(), "committed");
+        assert!(start_time.elapsed() < Duration::from_millis(100));
+        assert_eq!(get_counter(&writer, "client_commits"), commit_count);
+    };
+    assert_eq!(tokio::join!(get_item(&reader, &dirty_key), read_clean_key).0.unwrap(), "written");
+}

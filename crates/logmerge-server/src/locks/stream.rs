@@ -1,6 +1,7 @@
 //! The lock state of one client's stream that belongs to no partition.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use logmerge_format::{ClientId, InodeGroup, Key, KeyRange};
@@ -64,7 +65,7 @@ impl LockStream {
 
     /// Numbers and sends `grant` in one step, so that the numbers are in stream order. The caller has locked the
     /// partitions of `ranges` since it added them to the client's locks.
-    pub(super) fn send_grant(&self, grant: Box<Grant>, ranges: impl IntoIterator<Item = KeyRange>) {
+    pub fn send_grant(&self, grant: Box<Grant>, ranges: impl IntoIterator<Item = KeyRange>) {
         let history = &mut *self.history.lock();
         history.grant_count += 1;
         for range in ranges {
@@ -77,6 +78,14 @@ impl LockStream {
     pub(super) fn confirm_grants(&self, grant_count: u64) {
         let grants = &mut self.history.lock().recent_grants;
         while grants.pop_front_if(|grant| grant.0 <= grant_count).is_some() {}
+    }
+
+    /// Whether a grant whose position is in `numbers` overlaps `range`, and is not confirmed.
+    pub fn has_unconfirmed_grant(&self, range: &KeyRange, numbers: &RangeInclusive<u64>) -> bool {
+        let grants = &self.history.lock().recent_grants;
+        let first_index = grants.partition_point(|grant| grant.0 < *numbers.start());
+        let mut selected = grants.range(first_index..).take_while(|grant| grant.0 <= *numbers.end());
+        selected.any(|grant| grant.1.overlaps(range))
     }
 
     /// The keys of `group` in the grants that are not confirmed.

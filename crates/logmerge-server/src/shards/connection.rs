@@ -297,7 +297,7 @@ impl Connection<'_> {
             }
             _ => {}
         }
-        if !stream.held_releases.must_hold(&message) {
+        if !stream.held_releases.must_hold(&message, &stream.lock_stream) {
             return stream.apply_message(host, message.into());
         }
         let result = stream.held_releases.hold_message(message);
