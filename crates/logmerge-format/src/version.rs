@@ -50,6 +50,8 @@ impl Version {
     pub const USAGE_ESTIMATES: Self = Self(6);
     /// The list of snapshots tells which ones have lost blocks.
     pub const SNAPSHOT_DAMAGE: Self = Self(6);
+    /// A lock request tells how much space its client has for popular siblings.
+    pub const POPULAR_SIBLINGS: Self = Self(6);
     /// Early releases wait for the witnesses.
     pub const WITNESSED_RELEASES: Self = Self(6);
     /// A store tells whether a block that it lacks may be in pages that were unreadable at its start.

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use logmerge_format::KeyRange;
+use logmerge_format::{KeyRange, Version};
 use logmerge_rpc::messages::{ClientLockMessage, LockMode, LockSpec, ShardId, Ticket};
 use smallvec::SmallVec;
 use tokio::sync::oneshot;
@@ -34,6 +34,7 @@ pub(crate) struct LockWait {
     is_sequential: bool,
     is_background: bool,
     needs_view: bool,
+    spare_range_count: u32,
     /// `None` if granted parts are not pinned, or no longer.
     pin_timeout: Option<Duration>,
     first_grant_time: Option<Duration>,
@@ -69,6 +70,7 @@ impl Shards {
         history: &RequestHistory,
         locks: Vec<LockSpec>,
         view: LockView<'_>,
+        version: Version,
     ) -> Option<LockWait> {
         let lock_count = locks.len();
         let mut parts = self.split_locks(history, locks);
@@ -86,7 +88,11 @@ impl Shards {
 
         let pin_timeout = is_pinning
             .then(|| view.settings.compute_lock_timeouts().part_pin_timeout * history.loss_count.clamp(1, 4));
+        // The last quarter of the lock cache is left to requested locks.
+        let spare_range_count =
+            (view.settings.lock_cache_ranges / 4 * 3).saturating_sub(view.locks.held().count_ranges()) as u32;
         Some(LockWait {
+            spare_range_count: if version >= Version::POPULAR_SIBLINGS { spare_range_count } else { 0 },
             operation: None,
             parts,
             is_sequential: history.is_starving(),
@@ -138,13 +144,19 @@ impl Shards {
 
     fn send_part(&mut self, wait_id: WaitId, part_index: usize, ticks: &mut Ticks, metrics: &ClientMetrics) {
         let wait = self.lock_waits.get_mut(&wait_id).expect("the caller has the wait");
-        let &mut LockWait { is_background, needs_view, .. } = wait;
+        let &mut LockWait { is_background, needs_view, spare_range_count, .. } = wait;
         let &mut Part { shard_id, ticket, ref mut locks, .. } = &mut wait.parts[part_index];
         let locks = if wait.pin_timeout.is_some() { locks.clone() } else { std::mem::take(locks) };
         metrics.lock_requests.inc();
         let request_id = ticks.advance();
-        let message =
-            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background, needs_view };
+        let message = ClientLockMessage::RequestLocks {
+            request_id,
+            ticket,
+            locks,
+            is_background,
+            needs_view,
+            spare_range_count,
+        };
         self.send_request(shard_id, request_id, ShardRequest::Locks(wait_id), message);
     }
 

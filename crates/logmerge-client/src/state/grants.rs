@@ -69,7 +69,8 @@ impl State {
             .into_iter()
             .map(|(required, mode)| predictor.build_lock_spec(view, required, mode))
             .collect();
-        let wait = self.shards.plan_lock_requests(history, locks, self.get_lock_view())?;
+        let version = self.environment.cluster_version.get_known_version();
+        let wait = self.shards.plan_lock_requests(history, locks, self.get_lock_view(), version)?;
         Some(self.shards.send_lock_requests(wait, operation_id, &mut self.process.ticks, &self.metrics))
     }
 

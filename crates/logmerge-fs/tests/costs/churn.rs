@@ -156,3 +156,34 @@ async fn rename_into_a_merged_directory_overlaps_its_lock_request_and_its_read()
     let costs = measure_renames("later renames", MERGED_FILE_COUNT).await;
     costs.assert_at_most(&[("mean_rename", 4.0), ("client_lock_requests", 1.05)]);
 }
+
+/// Each directory has another creator than its neighbours, and one subdirectory.
+#[tokio::test(start_paused = true)]
+async fn first_walks_through_popular_siblings_share_their_requests() {
+    const DIRECTORY_COUNT: usize = 1200;
+    let harness = &start_harness(["run".to_owned()]).await;
+    let format_path = |index: usize| format!("run/{index:04}/work");
+    for index in 0..DIRECTORY_COUNT {
+        harness.get_mount(index % *CLIENT_COUNT).create_directories(&format_path(index)).await;
+    }
+    sleep(Duration::from_secs(5)).await;
+    let walk_paths = async |walker: usize, label, walk_count| {
+        let mut indexes = Vec::from_iter(0..DIRECTORY_COUNT);
+        indexes.shuffle(&mut StdRng::seed_from_u64(walker as u64));
+        for index in indexes.into_iter().take(walk_count) {
+            assert!(
+                harness.time_call(label, harness.get_mount(walker).is_present(&format_path(index))).await
+            );
+        }
+    };
+    let early_count = *CLIENT_COUNT * 3 / 4;
+    join_all((0..early_count).map(|walker| walk_paths(walker, "early_walk", DIRECTORY_COUNT))).await;
+    let walk_later = async |walker: usize, _| {
+        if walker >= early_count {
+            walk_paths(walker, "walk", DIRECTORY_COUNT).await
+        }
+    };
+    let costs =
+        harness.measure_units("later walks", 1, Duration::ZERO, DIRECTORY_COUNT as u64 / 4, walk_later).await;
+    costs.assert_at_most(&[("client_lock_requests", 0.2)]);
+}

@@ -186,7 +186,7 @@ pub struct Release {
     /// Inodes in `ranges` that are still open on this client.
     pub open_inodes: Vec<InodeNumber>,
     pub time: HybridTime,
-    /// Unless 0, this release and the later ones take effect only when a record with at least this number has applied.
+    /// Unless 0, this release and the later ones of its keys take effect only when a record with at least this number has applied.
     pub awaited_transaction: u64,
     /// The parts of `ranges` whose changes are durable but not committed. The client keeps a shared lock on them until that commit.
     /// Its changes of all other parts are committed when the release takes effect, except those of a directory time that it has
@@ -217,6 +217,9 @@ pub enum ClientLockMessage {
         /// The required ranges are to be granted without an [`UnpublishedRange`], also those that the client holds.
         #[serde(with = "FieldSince::<5>")]
         needs_view: bool,
+        /// The ranges that the client's lock cache has space for. It limits the popular siblings in the grant.
+        #[serde(with = "FieldSince::<6>")]
+        spare_range_count: u32,
     },
     /// Asks for exclusive locks on those of `ranges` that nobody else holds or waits for. Answered by a `Grant`
     /// that lists them as transfers, and that may be delayed until the next message.

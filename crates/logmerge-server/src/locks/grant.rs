@@ -15,6 +15,7 @@ use smallvec::SmallVec;
 
 use super::evaluation::get_time_directory;
 use super::partition::{LockedPartitions, PendingRevocation, get_revocation_keys};
+use super::popular_siblings::MAX_EXAMINED_SIBLINGS;
 use super::queue::{Dependents, PendingRequest};
 use super::stream::LockStream;
 use super::table::LockTable;
@@ -23,6 +24,10 @@ use super::table::LockTable;
 const MAX_LOAN_COUNT: u8 = 8;
 /// A reader's recursion stops at a directory whose attributes this many other clients hold.
 const SHARED_TREE_USER_COUNT: usize = 3;
+/// A grant has up to this many popular siblings for each examined one that its client holds.
+const SIBLINGS_PER_HELD_SIBLING: usize = 4;
+/// The lock ranges that usually come with a popular sibling: its name and attributes, and those of a subdirectory.
+const RANGES_PER_SIBLING: usize = 4;
 
 pub(super) struct GrantBuilder<'a, 'b> {
     table: &'a LockTable,
@@ -36,6 +41,8 @@ pub(super) struct GrantBuilder<'a, 'b> {
     is_recursive: bool,
     /// The desired range of a lock whose footprint has kept its siblings.
     sibling_range: Option<KeyRange>,
+    /// The popular siblings that the client has space for.
+    spare_sibling_count: usize,
 }
 
 impl<'a, 'b> GrantBuilder<'a, 'b> {
@@ -54,12 +61,14 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
             remaining_bytes: MAX_TRANSFER_BYTES,
             is_recursive: false,
             sibling_range: None,
+            spare_sibling_count: 0,
         }
     }
 
     /// No other client holds a lock that conflicts with `request`.
     pub fn grant_request(mut self, ticket: Ticket, request: PendingRequest) {
         self.grant.is_time_exact = request.unanswered_flush_count.is_some();
+        self.spare_sibling_count = request.spare_range_count as usize / RANGES_PER_SIBLING;
         let PendingRequest {
             request_id,
             mut locks,
@@ -218,6 +227,45 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
             }
             (KeyKind::Inode, _) if history.is_some() => footprint.follow_directory(self, inode),
             _ => {}
+        }
+        if range_mode == LockMode::Shared
+            && history.is_some_and(|history| history.grant_count == MAX_LOAN_COUNT)
+        {
+            self.add_popular_siblings(required, inode, entry);
+        }
+    }
+
+    /// `required` is the popular name with `entry` in the directory `inode`, or the popular attributes of `inode`.
+    fn add_popular_siblings(&mut self, required: &KeyRange, inode: InodeNumber, entry: Option<EntryValue>) {
+        let cache = &self.partitions.get_for_range(required).item_cache;
+        let mut siblings = match cache.get_parent(inode) {
+            _ if self.spare_sibling_count == 0 => return,
+            _ if entry.is_some_and(|entry| entry.is_directory()) => {
+                cache.list_sibling_names(inode, required, MAX_EXAMINED_SIBLINGS)
+            }
+            Some(parent) if *required == KeyRange::for_attributes(inode) => {
+                self.table.sibling_index.add_directory(parent, inode)
+            }
+            _ => return,
+        };
+        let (client_id, mut held_count) = (self.stream.client_id, 0);
+        siblings.retain(|range| {
+            self.partitions.try_add_range(range).is_some_and(|partition| {
+                let is_popular = partition.item_cache.get_grant_count(&range.start) == MAX_LOAN_COUNT;
+                let is_held = is_popular && partition.holders.is_held(client_id, range, LockMode::Shared);
+                held_count += usize::from(is_held);
+                is_popular && !is_held
+            })
+        });
+        siblings.truncate(self.spare_sibling_count.min(held_count * SIBLINGS_PER_HELD_SIBLING));
+        self.spare_sibling_count -= siblings.len();
+        for range in siblings {
+            let directory = match self.take_range(&range, LockMode::Shared).pop() {
+                Some(entry) => InodeNumber(entry.inode),
+                None => range.start.parse_fields().expect("a cached item has a valid key").inode,
+            };
+            self.take_range(&KeyRange::for_attributes(directory), LockMode::Shared);
+            Footprint::default().follow_directory(self, directory);
         }
     }
 

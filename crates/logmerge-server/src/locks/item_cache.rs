@@ -13,7 +13,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use logmerge_format::{EntryValue, FixedValue, InodeNumber, Key, KeyKind, KeyRange};
+use logmerge_format::{EntryValue, FixedValue, InodeNumber, InodeValue, Key, KeyKind, KeyRange};
 use logmerge_rpc::messages::{ItemRange, ShardKeys};
 use rangemap::RangeMap;
 use serde::{Deserialize, Serialize};
@@ -199,6 +199,30 @@ impl ItemCache {
             .range(KeyRange::for_kind(directory, KeyKind::DirectoryEntry).to_std_range())
             .take(limit);
         items.filter_map(|(name, value)| Some((name.clone(), EntryValue::decode(value).ok()?))).collect()
+    }
+
+    /// The subdirectories among the `limit` cached entries of `directory` that follow `name`, cyclically.
+    pub fn list_sibling_names(&self, directory: InodeNumber, name: &KeyRange, limit: usize) -> Vec<KeyRange> {
+        let names = KeyRange::for_kind(directory, KeyKind::DirectoryEntry);
+        let following = self.items.range::<Key, _>(&name.end..&names.end);
+        let siblings = following.chain(self.items.range::<Key, _>(&names.start..&name.start)).take(limit);
+        let is_directory = |value: &Bytes| EntryValue::decode(value).is_ok_and(|entry| entry.is_directory());
+        siblings
+            .filter(|(_, value)| is_directory(value))
+            .map(|(key, _)| KeyRange::for_key(key.clone()))
+            .collect()
+    }
+
+    /// Returns `None` unless `inode` is a cached directory.
+    pub fn get_parent(&self, inode: InodeNumber) -> Option<InodeNumber> {
+        let value = InodeValue::decode(self.items.get(&Key::for_inode(inode))?).ok()?;
+        (value.mode >> 12 == u32::from(EntryValue::DIRECTORY_FILE_TYPE))
+            .then_some(InodeNumber(value.parent_or_device))
+    }
+
+    /// The grants of `key` that `record_grant` has counted since its release.
+    pub fn get_grant_count(&self, key: &Key) -> u8 {
+        self.ranges.get(key).map_or(0, |history| history.grant_count)
     }
 
     /// Counts a grant of `keys`, up to `max_grant_count`, and returns the earlier history of their first key.

@@ -16,6 +16,7 @@ mod item_cache;
 mod open_inodes;
 mod partition;
 mod policy;
+mod popular_siblings;
 mod queue;
 mod reports;
 mod reservation;

@@ -49,6 +49,7 @@ pub(super) struct PendingRequest {
     pub locks: Vec<LockSpec>,
     /// The request waits for the commit of the unpublished changes in its ranges.
     pub needs_view: bool,
+    pub spare_range_count: u32,
     pub unlocked_times: Vec<InodeNumber>,
     /// What holders have released for this request beyond its required ranges.
     pub offered_locks: Vec<(KeyRange, LockMode)>,

@@ -31,6 +31,7 @@ use super::partition::{
     LockedPartitions, PARTITION_COUNT, Partition, PartitionSet, Partitions, PendingRevocation,
     get_partition_index, get_revocation_keys,
 };
+use super::popular_siblings::SiblingIndex;
 use super::queue::{Dependents, PendingRequest, Waiter, WaiterId};
 use super::reservation::UNREPORTED_CLIENTS;
 use super::stream::LockStream;
@@ -41,6 +42,7 @@ pub(crate) struct LockRequest {
     pub locks: Vec<LockSpec>,
     pub is_background: bool,
     pub needs_view: bool,
+    pub spare_range_count: u32,
 }
 
 /// The result of [`LockTable::advance_time`].
@@ -58,6 +60,7 @@ pub(crate) struct LockStatus {
 
 pub(crate) struct LockTable {
     pub(super) partitions: Partitions,
+    pub(super) sibling_index: SiblingIndex,
 
     pub(super) open_inodes: RwLock<OpenInodes>,
     /// The clients whose opens have kept an inode from being deleted since the last `take_awaited_openers`.
@@ -91,6 +94,7 @@ impl LockTable {
     pub fn new(keys: ShardKeys, settings: &Settings, metrics: &Metrics, now: Duration) -> Self {
         Self {
             partitions: Partitions::new(keys, settings, metrics, now),
+            sibling_index: SiblingIndex::default(),
             open_inodes: RwLock::default(),
             awaited_openers: Mutex::default(),
             streams: RwLock::default(),
@@ -189,7 +193,7 @@ impl LockTable {
     pub fn request_locks(
         &self,
         stream: &Arc<LockStream>,
-        LockRequest { request_id, ticket, locks, is_background, needs_view }: LockRequest,
+        LockRequest { request_id, ticket, locks, is_background, needs_view, spare_range_count }: LockRequest,
     ) {
         let partitions = PartitionSet::default().with_ranges(locks.iter().map(|lock| &lock.required));
         let mut evaluation = Evaluation::start(self, partitions);
@@ -212,7 +216,8 @@ impl LockTable {
             dependents: Default::default(),
             request: Default::default(),
         });
-        let mut request = PendingRequest { request_id, locks, needs_view, ..PendingRequest::default() };
+        let mut request =
+            PendingRequest { request_id, locks, needs_view, spare_range_count, ..PendingRequest::default() };
         evaluation.classify_reads(stream.client_id, &mut request);
         evaluation.evaluate_request(&waiter, request);
         evaluation.evaluate_unblocked();

@@ -273,12 +273,19 @@ impl Shard {
 
     fn apply_lock_message(&self, stream: &Arc<LockStream>, message: ClientLockMessage) -> Result<(), String> {
         match message {
-            ClientLockMessage::RequestLocks { request_id, ticket, locks, is_background, needs_view } => {
+            ClientLockMessage::RequestLocks {
+                request_id,
+                ticket,
+                locks,
+                is_background,
+                needs_view,
+                spare_range_count,
+            } => {
                 check_request_count(stream.count_waiters())?;
                 locks.last().inspect(|lock| self.load.record_message(&lock.required.start));
                 self.locks.request_locks(
                     stream,
-                    LockRequest { request_id, ticket, locks, is_background, needs_view },
+                    LockRequest { request_id, ticket, locks, is_background, needs_view, spare_range_count },
                 );
             }
             ClientLockMessage::Release(release) => {

@@ -120,7 +120,14 @@ fn take_events(table: &mut TestTable) -> Events {
 fn request_locks(table: &mut TestTable, client: u64, ticket: Option<u64>, locks: Vec<LockSpec>) -> Events {
     table.locks.request_locks(
         table.get_stream(client),
-        LockRequest { request_id: 0, ticket, locks, is_background: false, needs_view: false },
+        LockRequest {
+            request_id: 0,
+            ticket,
+            locks,
+            is_background: false,
+            needs_view: false,
+            spare_range_count: u32::MAX,
+        },
     );
     take_events(table)
 }

@@ -279,6 +279,7 @@ impl Client<'_> {
         self.sent.push_back(match self.random.random_bool(0.1) {
             true => Message::Reclaim(locks.into_iter().map(|lock| lock.required).collect()),
             false => Message::Request(LockRequest {
+                spare_range_count: u32::MAX,
                 request_id: 1,
                 ticket,
                 locks,

@@ -50,7 +50,14 @@ fn request_for_the_view_of_a_held_lock_passes_a_waiting_writer() {
     let mut table = create_marked_table(&specify_file(Shared));
     assert_eq!(request_locks(&mut table, 3, None, vec![specify_file(Exclusive)]).revocations.len(), 2);
     let locks = vec![specify_file(Shared)];
-    let request = LockRequest { request_id: 1, ticket: None, locks, is_background: false, needs_view: true };
+    let request = LockRequest {
+        request_id: 1,
+        ticket: None,
+        locks,
+        is_background: false,
+        needs_view: true,
+        spare_range_count: 0,
+    };
     table.locks.request_locks(table.get_stream(2), request);
     assert!(take_events(&mut table).grants.is_empty());
     table.locks.remove_client(ClientId(1));
