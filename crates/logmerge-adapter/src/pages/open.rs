@@ -148,7 +148,8 @@ impl OpenFiles {
         let cached_file = self.caches.get_new_file(created.1.inode);
         // The kernel's size of an unprotected file may be outdated.
         let is_protected = flags.is_readable() || has_flag(flags, libc::O_DIRECT);
-        self.finish_create(file_system, created, cached_file, flags, is_protected).await
+        let kind = is_protected.then_some(ChangeKind::Creation);
+        self.finish_create(file_system, created, cached_file, flags, kind).await
     }
 
     async fn finish_create(
@@ -157,13 +158,13 @@ impl OpenFiles {
         (file, mut attributes): (File, Attributes),
         cached_file: CachedFile,
         flags: OpenFlags,
-        records_assignment: bool,
+        assignment_kind: Option<ChangeKind>,
     ) -> Result<CreateReply> {
         let (open_file, mode) =
             self.prepare_handle(file_system, (file, &attributes), cached_file, flags).await?;
         let mut change = None;
-        if records_assignment {
-            let assignment = self.prepare_assignment(file_system, attributes, ChangeKind::Creation, 0);
+        if let Some(kind) = assignment_kind {
+            let assignment = self.prepare_assignment(file_system, attributes, kind, 0);
             let assignment = Box::pin(assignment).await?;
             (attributes, change) = (assignment.attributes, Some(assignment.change));
         }
@@ -206,7 +207,8 @@ impl OpenFiles {
             // The kernel does not know of this truncation, and another process may have the file open.
             cached_file.release_lock(None).await;
         }
-        self.finish_create(file_system, (file, attributes), cached_file, flags, true).await
+        let kind = Some(ChangeKind::ExistingOpen);
+        self.finish_create(file_system, (file, attributes), cached_file, flags, kind).await
     }
 
     /// The kernel takes the file position after an append from its size. Called when a file lock has been acquired, after

@@ -161,13 +161,19 @@ impl CachedFile {
                 ReplyEffect::Creation | ReplyEffect::Extension if !may_wait_for_page => {
                     Progress::AppliedReply
                 }
+                // With an unchanged size it truncates no page, but may wait for one that the next change has locked.
+                ReplyEffect::ExistingOpen if self.lock_state().size.previous_bytes().is_none() => {
+                    Progress::AppliedReply
+                }
                 _ => Progress::AppliedResize,
             };
-            // Until the caller has lowered the size, the padding of a page would be read as data.
+            // Until the caller has lowered the size, the padding of a page would be read as data. That of a CREATE would lower
+            // the size of the next change.
             let is_waiting_to_lower_size = || {
                 let is_lowering =
                     |state: &FileState| state.size.get_max_bytes() > state.size.value().get_max_bytes();
-                port.read_status(reply.thread_id).is_runnable && is_lowering(&self.lock_state())
+                port.read_status(reply.thread_id).is_runnable
+                    && (reply.effect == ReplyEffect::ExistingOpen || is_lowering(&self.lock_state()))
             };
             let is_unapplied = || {
                 self.lock_state().size.unapplied_reply() == Some(reply)
@@ -190,7 +196,7 @@ impl CachedFile {
 
     /// Waits for a `condition` that holds once the callers of earlier requests have returned. A busy thread cannot be probed
     /// quickly, so `send_request` is repeated too. Returns `false` once `deadline` completes.
-    async fn wait_with_probes<F: Future<Output = std::io::Result<()>>>(
+    pub(super) async fn wait_with_probes<F: Future<Output = std::io::Result<()>>>(
         &self,
         condition: impl Fn(&FileState) -> bool,
         send_request: impl Fn() -> F,

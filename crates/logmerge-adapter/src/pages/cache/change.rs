@@ -26,13 +26,15 @@ pub enum ChangeKind {
     Truncation,
     /// Any other SETATTR, or a LINK.
     Assignment,
-    /// A CREATE, whose sender does not hold that lock.
+    /// A CREATE of a new file, whose sender does not hold that lock.
     Creation,
+    /// A CREATE that has [found an existing file](super::existing_opens).
+    ExistingOpen,
 }
 
 impl ChangeKind {
     fn is_assignment(&self) -> bool {
-        matches!(self, Self::Assignment | Self::Creation)
+        matches!(self, Self::Assignment | Self::Creation | Self::ExistingOpen)
     }
 }
 
@@ -54,6 +56,7 @@ impl Drop for FileChange {
         let mut state = self.request.file.lock_state();
         state.change_count -= 1;
         state.assignment_count -= u32::from(self.kind.is_assignment());
+        state.existing_opens.is_running &= self.kind != ChangeKind::ExistingOpen;
         state.is_change_suspended &= self.kind != ChangeKind::Direct;
         state.delays_size_reads &= self.kind != ChangeKind::Direct;
         state.size.record_reply_time(Instant::now());
@@ -123,44 +126,10 @@ impl CachedFile {
     }
 
     pub async fn start_change(&self, kind: ChangeKind, thread_id: u32) -> Result<FileChange> {
-        let is_buffered = matches!(kind, ChangeKind::Buffered(_));
-        self.update_state(|state| {
-            let may_be_continuation = state.may_continue_write && kind == ChangeKind::Direct;
-            if !may_be_continuation {
-                state.split_writes.finish_run();
-            }
-            // A release that waits for a prepared `fallocate` must admit it.
-            let is_prepared = kind == ChangeKind::Allocation
-                && state.has_buffered_write
-                && state.has_lock(LockMode::Exclusive);
-            state.confirm_earlier_requests();
-            state.may_continue_write = may_be_continuation;
-            if kind == ChangeKind::Direct {
-                state.last_writer = (thread_id, state.last_writer.1 + 1);
-            }
-            state.has_buffered_write = is_buffered || is_prepared;
-            state.is_resizing = matches!(kind, ChangeKind::Truncation | ChangeKind::Allocation);
-            state.waiting_change_count += 1;
-        });
-        let _waiting = WaitingChange(self.clone());
-        let access = match kind {
-            ChangeKind::Direct | ChangeKind::Allocation => Access::Lock(LockMode::Exclusive),
-            ChangeKind::Buffered(_) | ChangeKind::Truncation => Access::BlockingChange,
-            // The caller then waits for the READ requests, so they must need no stronger lock.
-            ChangeKind::Assignment | ChangeKind::Creation => {
-                Access::Lock(self.lock_state().get_page_lock_mode())
-            }
-        };
         let release_timeout_count = self.lock_state().split_writes.release_timeout_count;
-        let request = self.admit_request(&access).await?;
-        if kind == ChangeKind::Allocation {
-            self.update_state(|state| state.has_buffered_write = false);
-        }
-        // A restoring thread may be waiting for the page that a buffered write has locked.
-        let started = self.lock_state().try_start_change(is_buffered);
-        let release_count = match started {
-            Some(release_count) => release_count,
-            None => Box::pin(self.start_after_restoration(&kind)).await,
+        let (request, release_count) = match kind {
+            ChangeKind::ExistingOpen => Box::pin(self.start_existing_open(thread_id)).await?,
+            _ => self.start_ordered_change(&kind, thread_id).await?,
         };
         self.update_state(|state| match kind.is_assignment() {
             true => state.assignment_count += 1,
@@ -168,11 +137,11 @@ impl CachedFile {
         });
         let change = FileChange {
             request,
+            is_inconsistent: matches!(kind, ChangeKind::Buffered(_)),
             kind,
             thread_id,
             release_count,
             release_timeout_count,
-            is_inconsistent: is_buffered,
             has_deferred_raise: false,
         };
         self.finish_size_raise().await;
@@ -180,17 +149,79 @@ impl CachedFile {
         Ok(change)
     }
 
-    async fn start_after_restoration(&self, kind: &ChangeKind) -> u64 {
+    /// For a change that the kernel orders with the others. Also returns the argument of [`FileState::accepts_assignment`].
+    async fn start_ordered_change(&self, kind: &ChangeKind, thread_id: u32) -> Result<(RequestGuard, u64)> {
+        let (is_buffered, is_direct) = (matches!(kind, ChangeKind::Buffered(_)), *kind == ChangeKind::Direct);
+        let mut is_blocked = self.update_state(|state| {
+            let may_be_continuation = state.may_continue_write && is_direct;
+            if !may_be_continuation {
+                state.split_writes.finish_run();
+            }
+            // A release that waits for a prepared `fallocate` must admit it.
+            let is_prepared = *kind == ChangeKind::Allocation
+                && state.has_buffered_write
+                && state.has_lock(LockMode::Exclusive);
+            state.confirm_earlier_requests();
+            state.may_continue_write = may_be_continuation;
+            if is_direct {
+                state.last_writer = (thread_id, state.last_writer.1 + 1);
+            }
+            state.has_buffered_write = is_buffered || is_prepared;
+            state.is_resizing = matches!(kind, ChangeKind::Truncation | ChangeKind::Allocation);
+            state.waiting_change_count += 1;
+            state.is_blocked_by_existing_open(is_direct)
+        });
+        let _waiting = WaitingChange(self.clone());
+        loop {
+            if is_blocked {
+                Box::pin(self.wait_for_existing_opens(is_direct, thread_id)).await;
+            }
+            let access = match kind {
+                ChangeKind::Direct | ChangeKind::Allocation => Access::Lock(LockMode::Exclusive),
+                ChangeKind::Buffered(_) | ChangeKind::Truncation => Access::BlockingChange,
+                // The caller then waits for the READ requests, so they must need no stronger lock.
+                _ => Access::Lock(self.lock_state().get_page_lock_mode()),
+            };
+            let request = self.admit_request(&access).await?;
+            // A restoring thread may be waiting for the page that a buffered write has locked.
+            let attempt = attempt_start(&mut self.lock_state(), is_direct, is_buffered);
+            let release_count = match attempt {
+                Some(release_count) => release_count,
+                None => Box::pin(self.start_after_restoration(kind)).await,
+            };
+            if let Some(release_count) = release_count {
+                if *kind == ChangeKind::Allocation {
+                    self.update_state(|state| state.has_buffered_write = false);
+                }
+                return Ok((request, release_count));
+            }
+            is_blocked = true;
+        }
+    }
+
+    /// Returns `None` if a CREATE blocks the change.
+    async fn start_after_restoration(&self, kind: &ChangeKind) -> Option<u64> {
         let wait_for_cycle = async {
             self.wait_until(|state| *kind == ChangeKind::Truncation && state.has_modifiable_pages()).await;
             // A restoring thread that sleeps after this may be waiting for a writeback, which the truncation holds back.
             wait_for_own_threads(self.kernel()).await
         };
+        let is_direct = *kind == ChangeKind::Direct;
         tokio::select! {
-            release_count = self.wait_for(|state| state.try_start_change(false)) => release_count,
-            _ = timeout(self.kernel().get_caller_timeout(), wait_for_cycle) => self.lock_state().start_change(),
+            release_count = self.wait_for(|state| attempt_start(state, is_direct, false)) => release_count,
+            _ = timeout(self.kernel().get_caller_timeout(), wait_for_cycle) => {
+                attempt_start(&mut self.lock_state(), is_direct, true).flatten()
+            }
         }
     }
+}
+
+/// Returns `None` if the change must wait for the restoration, and `Some(None)` if for a CREATE.
+fn attempt_start(state: &mut FileState, is_direct: bool, ignores_restoration: bool) -> Option<Option<u64>> {
+    if state.is_blocked_by_existing_open(is_direct) {
+        return Some(None);
+    }
+    state.try_start_change(ignores_restoration).map(Some)
 }
 
 impl FileChange {
@@ -422,15 +453,20 @@ impl FileChange {
     /// Called last for a reply that assigns `size_bytes`. Returns `false` if a release has stopped waiting for this change.
     pub fn try_finish_assignment(&mut self, size_bytes: u64) -> bool {
         let file = self.file().clone();
-        let is_creation = self.kind == ChangeKind::Creation;
+        let effect = match self.kind {
+            ChangeKind::Creation => ReplyEffect::Creation,
+            ChangeKind::ExistingOpen => ReplyEffect::ExistingOpen,
+            _ => ReplyEffect::Assignment,
+        };
         file.update_state(|state| {
             let is_current = !self.request.is_locked || state.accepts_assignment(self.release_count);
             if is_current {
-                self.record_reply(
-                    state,
-                    if is_creation { ReplyEffect::Creation } else { ReplyEffect::Assignment },
-                    size_bytes,
-                );
+                self.record_reply(state, effect, size_bytes);
+                // The kernel discards this reply if a resize through another handle has started, and may be waiting for it.
+                let may_be_discarded = effect == ReplyEffect::ExistingOpen && state.handles().total > 1;
+                if may_be_discarded && state.size.previous_bytes().is_some() {
+                    state.size.forget_value();
+                }
             }
             is_current
         })

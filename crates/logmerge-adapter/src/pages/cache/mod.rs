@@ -17,6 +17,7 @@ mod abort;
 mod admission;
 mod attribute_ttls;
 mod change;
+mod existing_opens;
 mod extensions;
 mod grace_period;
 mod handle;

@@ -45,12 +45,20 @@ impl KernelSize {
 pub enum ReplyEffect {
     /// Sets it, under the kernel's lock of the inode.
     Assignment,
-    /// Sets it without that lock.
+    /// Sets it without that lock, before any other thread can use the inode.
     Creation,
+    /// Sets it without that lock, while other threads may use the inode.
+    ExistingOpen,
     /// Raises it.
     Extension,
     /// Raises it to the end of an append at an outdated size, which was unbounded or not.
     DisplacedExtension { was_unbounded: bool },
+}
+
+impl ReplyEffect {
+    pub fn is_assignment(self) -> bool {
+        matches!(self, Self::Assignment | Self::Creation | Self::ExistingOpen)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -157,7 +165,7 @@ impl SizeState {
     pub fn record_reply(&mut self, reply: UnappliedReply, size_bytes: u64) {
         let old_value = self.value;
         self.set_value(match (reply.effect, old_value) {
-            (ReplyEffect::Assignment | ReplyEffect::Creation, _) => KernelSize::Known(size_bytes),
+            (effect, _) if effect.is_assignment() => KernelSize::Known(size_bytes),
             (_, KernelSize::Known(old_bytes)) => KernelSize::Known(old_bytes.max(size_bytes)),
             (_, KernelSize::AtMost(max_bytes)) => KernelSize::AtMost(max_bytes.max(size_bytes)),
             (_, KernelSize::Unbounded) => KernelSize::Unbounded,

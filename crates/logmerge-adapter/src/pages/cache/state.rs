@@ -7,6 +7,7 @@ use logmerge_fs::{Attributes, ContentsVersion, LockMode, Timestamp};
 use rangemap::RangeSet;
 
 use super::attribute_ttls::RequestBurst;
+use super::existing_opens::ExistingOpens;
 use super::extensions::SizeRaise;
 use super::pages::{Conflict, PageState, WHOLE_FILE, get_page_bytes};
 use super::size::{KernelSize, ReplyEffect, SizeState};
@@ -130,6 +131,7 @@ pub struct FileState {
     pub change_count: u32,
     /// Those of them that only read the inode and assign its size. They wait for no pass, and for no exclusive lock.
     pub assignment_count: u32,
+    pub existing_opens: ExistingOpens,
     started_change_count: u64,
     /// The running change is a direct write that is not being applied, and waits for READ requests. A restoration may overtake it.
     pub is_change_suspended: bool,
@@ -174,6 +176,10 @@ impl FileState {
 
     pub fn handles(&self) -> &HandleCounts {
         &self.handles
+    }
+
+    pub fn finished_release_count(&self) -> u64 {
+        self.finished_release_count
     }
 
     /// Whether the kernel's size must never be too small.
@@ -260,7 +266,9 @@ impl FileState {
 
     /// Called for a request whose sender holds the inode's kernel lock, and is not writing through the page cache.
     pub fn confirm_earlier_requests(&mut self) {
-        self.size.confirm_reply_if(|reply| reply.effect != ReplyEffect::Creation);
+        self.size.confirm_reply_if(|reply| {
+            !matches!(reply.effect, ReplyEffect::Creation | ReplyEffect::ExistingOpen)
+        });
         (self.has_buffered_write, self.may_continue_write) = (false, false);
         self.zeroing.remove_caller();
     }
@@ -283,7 +291,7 @@ impl FileState {
         let is_downgrade = matches!(self.release, Some(Some(_)));
         !(self.has_buffered_write || self.may_continue_write)
             && self.size.unapplied_reply().is_none_or(|reply| match reply.effect {
-                ReplyEffect::Assignment | ReplyEffect::Creation => false,
+                effect if effect.is_assignment() => false,
                 // The caller may wait for a page, and raise the size to the end of its write after the next restoration. The READ of
                 // that page may need the exclusive lock.
                 _ if self.has_reachable_pages => false,
@@ -475,8 +483,7 @@ impl FileState {
     }
 
     pub fn has_unapplied_assignment(&self) -> bool {
-        let effect = self.size.unapplied_reply().map(|reply| reply.effect);
-        matches!(effect, Some(ReplyEffect::Assignment | ReplyEffect::Creation))
+        self.size.unapplied_reply().is_some_and(|reply| reply.effect.is_assignment())
     }
 
     pub fn has_unsent_assignment(&self) -> bool {

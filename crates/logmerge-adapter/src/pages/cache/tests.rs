@@ -467,3 +467,32 @@ fn release_admits_a_truncation_while_a_restoring_thread_may_wait_for_a_writeback
         assert_eq!(state.admit_request(&Access::BlockingChange, None), Admission::Blocked);
     }
 }
+
+#[test]
+fn create_of_an_existing_file_and_other_changes_wait_for_each_others_replies() {
+    let mut state = open_locked_file(MAPPABLE, Exclusive);
+    let record_reply = |state: &mut FileState, effect| {
+        state.size.record_reply(UnappliedReply { effect, thread_id: 1, time: Instant::now() }, SIZE_BYTES);
+        (state.change_count, state.existing_opens.is_running) = (0, false);
+    };
+    let get_blocked_changes =
+        |state: &FileState| [false, true].map(|is_direct| state.is_blocked_by_existing_open(is_direct));
+    record_reply(&mut state, ReplyEffect::Creation);
+    assert_eq!(get_blocked_changes(&state), [false, false]);
+    state.start_change();
+    state.existing_opens.waiting_count = 1;
+    assert!(!state.try_start_existing_open());
+    assert_eq!(get_blocked_changes(&state), [false, true]);
+    record_reply(&mut state, ReplyEffect::Assignment);
+    assert!(!state.try_start_existing_open());
+    state.confirm_earlier_requests();
+    assert_eq!(get_blocked_changes(&state), [true, true]);
+    assert!(state.try_start_existing_open());
+    state.existing_opens.waiting_count = 0;
+    assert_eq!(get_blocked_changes(&state), [true, true]);
+    record_reply(&mut state, ReplyEffect::ExistingOpen);
+    state.confirm_earlier_requests();
+    assert_eq!(get_blocked_changes(&state), [true, true]);
+    state.size.confirm_reply();
+    assert_eq!(get_blocked_changes(&state), [false, false]);
+}
