@@ -40,7 +40,7 @@ A shard answers for a list of locks together. The client repeats a negative ques
 
 - The prediction is not atomic with the replay. An answer that another node changes during the replay can still discard stores after a removal, as a crash can.
 - A replay releases a mapped file's lock on request, since two replays could otherwise wait for each other. A reader can then miss a store after a removal has been repeated.
-- An ordinary user's lost lock leaves other uids' modified pages valid, which `clients/replay-keeps-other-users-pages` requires, and refuses those uids only if they lose a change.
+- An ordinary user's lost lock leaves other uids' modified pages valid [unless its next holder may have missed them](bugs/fences-mapped-store-of-other-uid-enters-critical-section.md), and refuses those uids only if they lose a change.
 - Beside an uncommitted store, more than 262,144 distinct earlier answers still count as changed. Reads cannot wait for the writeback round, which needs lookups itself.
 - An answer has no uid, since one user's program can pass it to another's. So an outdated one refuses every uid that had an uncommitted change.
 - A [path walk](bugs/fences-path-walk-makes-sibling-mkdir-drop-changes.md) and an [unread open file](bugs/fences-unread-open-file-refuses-uid.md) still count as answers.
@@ -66,6 +66,7 @@ The first of those two has a scenario. Library tests failed likewise without the
 
 ## Costs
 
+These preceded the [writeback locks](writeback-locks.md).
 An unlock writes back each mapped file from a new thread, and commits its pages. SQLite in WAL mode maps its index and unlocks in every statement, so it pays the most.
 These are medians of 200 statements in three alternating runs, on one mount in the dev profile. The host had a load of about 130 on 32 cores, which slows the start of a thread.
 

@@ -2,6 +2,8 @@
 //!
 //! The copy survives a fence. The report of the next registration reclaims it, and the answer lists the locks that are lost.
 
+use std::collections::BTreeSet;
+
 use logmerge_format::ClientId;
 use logmerge_rpc::messages::{
     AdvisoryAction, AdvisoryLock, AdvisoryLockSet, ClientAdvisoryMessage, RequestId,
@@ -9,6 +11,7 @@ use logmerge_rpc::messages::{
 
 use crate::ClientError;
 use crate::session::PendingRequest;
+use crate::writeback_locks::WritebackLocks;
 
 /// Bounds the size of the client's report, and the time for which the leader applies it. Concurrent requests can exceed it slightly.
 pub(crate) const MAX_ADVISORY_LOCKS: usize = 1 << 18;
@@ -47,6 +50,9 @@ fn intersect_locks(first: &AdvisoryLock, second: &AdvisoryLock) -> Option<Adviso
 #[derive(Default)]
 pub(crate) struct AdvisoryLocks {
     held: AdvisoryLockSet,
+    pub writeback_locks: WritebackLocks,
+    /// Those that the registrations since the last finished replay could not reclaim, with the writeback locks that were used.
+    pub lost_locks: Vec<AdvisoryLock>,
     /// The id under which `held` were held, until the next registration has reclaimed them.
     fenced_client_id: Option<ClientId>,
     attempts: Vec<LockAttempt>,
@@ -55,6 +61,17 @@ pub(crate) struct AdvisoryLocks {
 impl AdvisoryLocks {
     pub fn held(&self) -> &AdvisoryLockSet {
         &self.held
+    }
+
+    pub fn list_reported_locks(&self) -> Vec<AdvisoryLock> {
+        let mut locks = self.held.to_vec();
+        locks.extend(self.writeback_locks.list_locks(|_| true));
+        locks
+    }
+
+    /// The uids whose programs have lost a lock.
+    pub fn list_lost_lock_uids(&self) -> BTreeSet<u32> {
+        self.lost_locks.iter().filter(|lock| !lock.is_writeback_lock()).map(|lock| lock.uid).collect()
     }
 
     pub fn fenced_client_id(&self) -> Option<ClientId> {
@@ -68,7 +85,12 @@ impl AdvisoryLocks {
 
     pub fn finish_reclaim(&mut self, lost_locks: &[AdvisoryLock]) {
         self.fenced_client_id = None;
-        lost_locks.iter().for_each(|lock| self.held.apply_action(AdvisoryAction::Unlock, *lock));
+        for &lock in lost_locks {
+            if !lock.is_writeback_lock() || self.writeback_locks.is_used(lock) {
+                self.lost_locks.push(lock);
+            }
+            self.remove_lock(lock);
+        }
     }
 
     /// Returns `false` if an attempt at `lock` must wait for the reclaim, or for an attempt that it then marks as awaited.
@@ -101,8 +123,11 @@ impl AdvisoryLocks {
         self.held.apply_action(action, lock);
     }
 
-    pub fn record_sent_unlock(&mut self, lock: AdvisoryLock) {
-        self.held.apply_action(AdvisoryAction::Unlock, lock);
+    pub fn remove_lock(&mut self, lock: AdvisoryLock) {
+        match lock.is_writeback_lock() {
+            true => self.writeback_locks.remove_lock(lock),
+            false => self.held.apply_action(AdvisoryAction::Unlock, lock),
+        }
     }
 
     fn list_owner_locks(&self, lock: &AdvisoryLock) -> Vec<AdvisoryLock> {

@@ -47,6 +47,7 @@ mod shards;
 mod shared;
 mod state;
 mod ticks;
+mod writeback_locks;
 
 pub use client::Client;
 pub use client::listings::{EntryBatch, ListingState};

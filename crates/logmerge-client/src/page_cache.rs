@@ -22,6 +22,11 @@ pub trait PageCache: Send + Sync {
     /// Returns when the writeback of every earlier store through a mapping has been applied or has failed.
     async fn write_back_pages(self: Arc<Self>);
 
+    /// The same for the stores on which an uncommitted change may depend, as the removal of an input does on the output.
+    async fn write_back_pages_before_commit(self: Arc<Self>) {
+        self.write_back_pages().await
+    }
+
     /// Must not wait for an operation.
     fn get_page_state(&self, inode: InodeNumber) -> PageState;
 

@@ -48,6 +48,8 @@ impl Version {
     pub const LIMITED_OWNERS: Self = Self(6);
     /// A reset of the usage table keeps the entries of the ids with a limit.
     pub const USAGE_ESTIMATES: Self = Self(6);
+    /// A client may take a writeback lock instead of committing its mapped pages before an unlock.
+    pub const WRITEBACK_LOCKS: Self = Self(6);
     /// The list of snapshots tells which ones have lost blocks.
     pub const SNAPSHOT_DAMAGE: Self = Self(6);
     /// A lock request tells how much space its client has for popular siblings.

@@ -190,6 +190,14 @@ impl FileSystem {
         table.inodes.iter().filter(|(_, entry)| entry.may_be_mapped).map(|(inode, _)| *inode).collect()
     }
 
+    /// Those of [`Self::list_mapped_inodes`] that a uid with an uncommitted change can have modified.
+    pub fn list_mapped_inodes_of_changing_uids(&self) -> Vec<InodeNumber> {
+        let (uids, mut inodes) =
+            (self.shared.losses.list_uids_with_uncommitted_changes(), self.list_mapped_inodes());
+        inodes.retain(|inode| !self.shared.page_writers.list_uids(*inode).is_disjoint(&uids));
+        inodes
+    }
+
     /// Runs `write_back`, which must write back and commit every earlier store through a mapping, if there can be any. Until then,
     /// a replay compares the answers that may have followed such a store. Calls must not overlap.
     pub async fn run_writeback_round(&self, write_back: impl Future<Output = ()>) {

@@ -89,6 +89,10 @@ impl PageCache for MountState {
         self.write_back_all_files().await;
     }
 
+    async fn write_back_pages_before_commit(self: Arc<Self>) {
+        self.write_back_files(self.file_system.list_mapped_inodes_of_changing_uids()).await;
+    }
+
     fn get_page_state(&self, inode: InodeNumber) -> PageState {
         // A writeback arrives before its page is dropped.
         let is_modifiable = self.files.caches.find_modifiable_file(inode).is_some();

@@ -45,8 +45,9 @@ impl Drop for AttemptGuard<'_> {
 impl Client {
     /// Returns a lock that conflicts with `lock`.
     pub async fn test_advisory_lock(&self, lock: AdvisoryLock) -> Result<Option<AdvisoryLock>, ClientError> {
-        self.sync_before_signal().await;
-        self.apply_advisory_action(AdvisoryAction::Test, lock).await
+        self.shared.state.lock().prefetch_writeback_lock(lock);
+        self.sync_before_signal(lock, None).await;
+        self.shared.apply_advisory_action(AdvisoryAction::Test, lock, true).await
     }
 
     /// Returns the first lock that the owner of `lock` holds in its range.
@@ -67,13 +68,13 @@ impl Client {
         self.prepare_conversion(lock).await?;
         loop {
             let attempt = self.start_lock_attempt(lock, true).await?;
-            let client_id = attempt.client_id;
+            let (client_id, request_id) = (attempt.client_id, attempt.request_id);
             let Some(conflict) = self.finish_lock_attempt(attempt, lock).await? else { continue };
             if conflict.is_none() {
                 return Ok(None);
             }
             // A conflict is an answer. It follows the earlier changes only if no replay has repeated them since.
-            self.sync_before_signal().await;
+            self.sync_before_signal(lock, Some(request_id)).await;
             self.wait_for_replay().await?;
             if client_id.is_some() && self.get_client_id() == client_id {
                 return Ok(conflict);
@@ -122,6 +123,7 @@ impl Client {
             if !state.advisory.admit_attempt(&lock) {
                 return None;
             }
+            state.prefetch_writeback_lock(lock);
             let (action, (sender, reply)) = (AdvisoryAction::Lock, oneshot::channel());
             let request_id = state
                 .send_request(PendingRequest::Advisory(action, lock, sender), |request_id| {
@@ -169,18 +171,32 @@ impl Client {
         let is_conversion =
             self.shared.state.lock().advisory.held().iter_owner_locks(lock).any(has_other_type);
         if is_conversion && !lock.is_exclusive {
-            self.sync_before_signal().await;
+            self.sync_before_signal(lock, None).await;
         } else if is_conversion && lock.is_flock {
             self.release_advisory_lock(lock).await?;
         }
         Ok(())
     }
 
-    /// Programs signal through file locks, and the log has neither their releases nor their tests. So every earlier change and store
-    /// becomes durable first. A replay could otherwise repeat one while another client relies on its lock.
-    async fn sync_before_signal(&self) {
+    /// Programs signal through file locks, and the log has neither their releases nor their tests. So every earlier change becomes
+    /// durable first, and so does every store unless a [writeback lock](crate::writeback_locks) defers that. A replay could otherwise
+    /// repeat one while another client relies on its lock.
+    ///
+    /// `answered_request` is that of a conflict, which only an earlier writeback lock shows to be with this client's own lock.
+    async fn sync_before_signal(&self, lock: AdvisoryLock, answered_request: Option<RequestId>) {
         if let Some(cache) = self.shared.get_page_cache() {
-            cache.write_back_pages().await;
+            let (is_deferred, has_changes) = {
+                let mut state = self.shared.state.lock();
+                (
+                    state.advisory.writeback_locks.try_use(lock, answered_request),
+                    state.has_uncommitted_changes(),
+                )
+            };
+            if !is_deferred {
+                cache.write_back_pages().await;
+            } else if has_changes {
+                cache.write_back_pages_before_commit().await;
+            }
         }
         // `fsync` and the refusal of the uid report a loss.
         self.sync().await.ok();
@@ -191,30 +207,24 @@ impl Client {
         let is_held = self.shared.state.lock().advisory.held().iter_owner_locks(lock).next().is_some();
         if is_held {
             self.shared.state.lock().advisory.check_lock_limit(AdvisoryAction::Unlock, lock)?;
-            self.sync_before_signal().await;
-            self.apply_advisory_action(AdvisoryAction::Unlock, lock).await?;
+            self.sync_before_signal(lock, None).await;
+            self.shared.apply_advisory_action(AdvisoryAction::Unlock, lock, true).await?;
         }
         Ok(())
     }
+}
 
-    async fn apply_advisory_action(
+impl Shared {
+    /// For a test or an unlock, which can be repeated. Returns the conflicting lock, if any.
+    pub(crate) async fn apply_advisory_action(
         &self,
         action: AdvisoryAction,
         lock: AdvisoryLock,
+        confirms_conflict: bool,
     ) -> Result<Option<AdvisoryLock>, ClientError> {
-        let try_send = |state: &mut State| {
-            let (sender, reply) = oneshot::channel();
-            state.send_request(PendingRequest::Advisory(action, lock, sender), |request_id| {
-                ClientAdvisoryMessage::Advisory { request_id, action, lock, confirms_conflict: true }
-            })?;
-            // The leader may apply an unlock without an answer. A later report of that lock would make it count as lost.
-            if action == AdvisoryAction::Unlock {
-                state.advisory.record_sent_unlock(lock);
-            }
-            Some(reply)
-        };
+        let try_send = |state: &mut State| state.send_advisory_request(action, lock, confirms_conflict);
         loop {
-            if let Ok(conflict) = self.shared.wait_until(try_send).await?.await {
+            if let Ok(conflict) = self.wait_until(try_send).await?.await {
                 return Ok(conflict);
             }
         }

@@ -4,6 +4,7 @@ use logmerge_format::{InodeNumber, Key};
 use logmerge_rpc::messages::LockMode;
 
 use crate::operation_log::{Fingerprint, Role, Step};
+use crate::writeback_locks::WritebackLockPhase;
 use crate::{Blocked, Client, Operation};
 
 impl Operation<'_> {
@@ -47,11 +48,15 @@ impl Client {
     /// Returns `false` if no round is needed. Otherwise the caller declares the mapped files again, writes their pages back,
     /// commits, and calls [`Self::finish_writeback_round`].
     pub fn start_writeback_round(&self) -> bool {
-        let is_needed = self.shared.state.read().process.earlier_answers.is_active();
+        let is_needed = {
+            let state = self.shared.state.read();
+            state.process.earlier_answers.is_active() || !state.advisory.writeback_locks.is_empty()
+        };
         if is_needed {
             let mut state = self.shared.state.lock();
             state.retire_idle_log();
             state.process.earlier_answers.start_round();
+            state.advisory.writeback_locks.start_round();
         }
         is_needed
     }
@@ -61,6 +66,8 @@ impl Client {
         let mut state = self.shared.state.lock();
         state.retire_idle_log();
         state.process.earlier_answers.finish_round();
+        // The next round releases those that remain.
+        state.release_writeback_locks(WritebackLockPhase::Idle);
     }
 
     pub fn set_page_cache(&self, cache: std::sync::Weak<dyn crate::PageCache>) {

@@ -8,6 +8,7 @@ use tokio::sync::mpsc;
 use crate::inode_uses::{EventCompletion, QueuedEvent};
 use crate::shared::Shared;
 use crate::state::Invalidation;
+use crate::writeback_locks::WritebackLockPhase;
 
 impl Shared {
     async fn run_invalidation(&self, Invalidation { inodes, retained }: Invalidation) {
@@ -15,6 +16,20 @@ impl Shared {
             listener.invalidate_inodes(inodes.clone(), retained).await;
         }
         self.state.lock().finish_invalidation(&inodes);
+    }
+
+    /// Returns when the unlocks of the revoked writeback locks have been sent.
+    async fn release_revoked_locks(&self) {
+        let needs_writeback = self.state.lock().advisory.writeback_locks.start_releases();
+        if needs_writeback {
+            if let Some(cache) = self.get_page_cache() {
+                cache.write_back_pages().await;
+            }
+            let transaction = self.state.lock().start_sync();
+            // `fsync` and the refusal of the uid report a loss.
+            transaction.wait_for_commit().await.ok();
+        }
+        self.wait_until(|state| state.release_writeback_locks(WritebackLockPhase::Releasing)).await.ok();
     }
 
     async fn handle_inode_event(&self, (event, answered_id): QueuedEvent) {
@@ -51,6 +66,7 @@ pub(crate) async fn run_lock_confirmations(shared: Arc<Shared>) {
         if let Some(listener) = shared.get_listener() {
             listener.finish_closes(inodes).await;
         }
+        shared.release_revoked_locks().await;
         shared.state.lock().session.finish_confirmations();
     }
 }

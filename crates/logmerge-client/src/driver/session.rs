@@ -227,12 +227,12 @@ async fn run_registration(
 impl Shared {
     /// Applies the answer to a report. Call it before the lease is renewed.
     fn finish_lock_reclaim(&self, lost_locks: &[AdvisoryLock]) {
-        if let Some(listener) = self.get_listener().filter(|_| !lost_locks.is_empty()) {
-            listener.handle_lost_locks(lost_locks);
+        let program_locks =
+            Vec::from_iter(lost_locks.iter().copied().filter(|lock| !lock.is_writeback_lock()));
+        if let Some(listener) = self.get_listener().filter(|_| !program_locks.is_empty()) {
+            listener.handle_lost_locks(&program_locks);
         }
-        let mut state = self.state.lock();
-        state.advisory.finish_reclaim(lost_locks);
-        state.process.lost_lock_uids.extend(lost_locks.iter().map(|lock| lock.uid));
+        self.state.lock().advisory.finish_reclaim(lost_locks);
     }
 
     /// Call it before the replay can start.

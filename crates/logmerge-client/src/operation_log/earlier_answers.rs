@@ -86,7 +86,7 @@ impl EarlierAnswers {
     /// Adds the `answers` of a finished replay to the current round. `convert` returns the current fingerprint of an item.
     pub fn restore_answers(&mut self, answers: Self, convert: impl Fn(&Key, Fingerprint) -> Fingerprint) {
         if answers.has_changed_answer() {
-            self.mark_changed(self.round_number);
+            self.add_changed_answer();
         }
         for (key, answer) in answers.items {
             let fingerprint = convert(&key.0, answer.value);
@@ -114,6 +114,11 @@ impl EarlierAnswers {
         let scans =
             self.scans.values().flatten().filter(|answer| keys.overlaps(&answer.value.range.to_std_range()));
         items.chain(scans.map(|answer| Step::Scan(Box::new(answer.value.clone())))).collect()
+    }
+
+    /// Adds an answer that cannot be compared.
+    pub fn add_changed_answer(&mut self) {
+        self.mark_changed(self.round_number);
     }
 
     fn mark_changed(&mut self, round_number: u64) {

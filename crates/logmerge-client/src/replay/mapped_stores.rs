@@ -6,19 +6,25 @@
 //! - Those answers must hold while the mapped files are locked. Another client could otherwise change one and miss the store.
 //! - An earlier record may rest on the store, as the removal of an input rests on the output. So before it changes anything, the replay
 //!   [predicts](super::prediction) whether it will reach the last writeback.
+//!
+//! A store may also precede an unlock, or have been made under a lock of any uid. See [`Replay::find_mapped_stores`] and
+//! [`Replay::may_enter_critical_section`].
 
 use std::collections::BTreeSet;
 
 use logmerge_format::{InodeNumber, Key, KeyRange};
-use logmerge_rpc::messages::LockMode;
+use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, LockMode};
 use rangemap::RangeSet;
 
 use super::prediction::list_preconditions;
 use super::{CHECK_BATCH_COUNT, Replay, run_operation};
 use crate::keys::parse_item_key;
-use crate::operation_log::{EarlierAnswers, Fingerprint, Record, Role, Step};
+use crate::operation_log::{EarlierAnswers, Fingerprint, Record, ReplayGate, Role, Step};
 use crate::shared::Shared;
 use crate::{ClientError, Operation, PageState};
+
+/// With more lost file locks, one counts as held by another client.
+const MAX_TESTED_LOCK_COUNT: usize = 64;
 
 /// For one attempt of a replay.
 #[derive(Default)]
@@ -30,6 +36,8 @@ pub(super) struct MappedStores {
     pub answers: EarlierAnswers,
     /// The keys that have been unlocked since their answers were compared.
     unverified_keys: RangeSet<Key>,
+    /// Another client has used a file lock whose release or test may follow a store. The stores are then kept only while they are unseen.
+    pub has_lost_writeback_lock: bool,
 }
 
 impl MappedStores {
@@ -93,6 +101,11 @@ impl Replay {
             stores.answers = self.earlier_answers.clone();
             self.records[..self.next_index].iter().for_each(|record| stores.apply_record(record));
             stores.record_release(&KeyRange::for_all_keys());
+            stores.has_lost_writeback_lock =
+                shared.state.read().advisory.lost_locks.iter().any(AdvisoryLock::is_writeback_lock);
+            if stores.has_lost_writeback_lock {
+                stores.answers.add_changed_answer();
+            }
         }
         stores
     }
@@ -135,6 +148,31 @@ impl Replay {
         Ok(())
     }
 
+    /// Whether another client holds one of the lost file locks, and may have read a file whose pages have yet to be written back. Call
+    /// it after `lock_writable_files`, so that any later holder finds those stores.
+    pub(super) async fn may_enter_critical_section(&mut self, shared: &Shared) -> Result<bool, ClientError> {
+        let (lost_locks, are_stores_unseen) = {
+            let state = shared.state.read();
+            (state.advisory.lost_locks.clone(), self.are_stores_unseen(&state.process.replay_gate))
+        };
+        if lost_locks.is_empty() || !self.stores.precedes(self.records.len()) {
+            return Ok(false);
+        }
+        // The replay of a further fence does not know these locks.
+        self.stores.answers.add_changed_answer();
+        if are_stores_unseen || lost_locks.len() > MAX_TESTED_LOCK_COUNT {
+            return Ok(!are_stores_unseen);
+        }
+        let tests = lost_locks
+            .into_iter()
+            .map(|lock| shared.apply_advisory_action(AdvisoryAction::Test, lock, false));
+        Ok(futures::future::try_join_all(tests).await?.iter().any(Option::is_some))
+    }
+
+    fn are_stores_unseen(&self, gate: &ReplayGate) -> bool {
+        self.is_unseen && !gate.has_released_write(self.records.len())
+    }
+
     /// Returns the files that may have modified pages and are unchanged. From then on their locks are kept until those pages
     /// have been written back.
     pub(super) async fn lock_writable_files(
@@ -159,7 +197,7 @@ impl Replay {
                 }
                 result?;
                 let gate = &mut operation.get_exclusive_state()?.process.replay_gate;
-                let are_stores_unseen = self.is_unseen && !gate.has_released_write(self.records.len());
+                let are_stores_unseen = self.are_stores_unseen(gate);
                 if !are_stores_unseen && self.has_changed_answer {
                     unchanged_inodes.clear();
                 } else if !are_stores_unseen && self.may_have_hidden_store(gate) {

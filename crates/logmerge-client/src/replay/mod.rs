@@ -56,11 +56,18 @@ const YIELD_RECORD_COUNT: usize = 64;
 /// The cached files that one operation compares.
 const CHECK_BATCH_COUNT: usize = 256;
 
-/// What a record may do.
+/// What a record may do once another client can have missed a change.
 #[derive(Clone, Copy, PartialEq)]
 enum Permission {
     AnyChange,
     NoDestruction,
+    NoChange,
+}
+
+impl Permission {
+    fn allows_effects(self, effects: &Effects) -> bool {
+        self == Self::AnyChange || self == Self::NoDestruction && !effects.is_destructive
+    }
 }
 
 #[derive(PartialEq)]
@@ -197,7 +204,7 @@ impl Replay {
     /// Returns what the other clients have yet to be told.
     pub async fn run(&mut self, shared: &Arc<Shared>) -> Result<RepeatedChanges, ClientError> {
         let lost_lock_uids = shared
-            .wait_until(|state| state.session.client_id().map(|_| state.process.lost_lock_uids.clone()))
+            .wait_until(|state| state.session.client_id().map(|_| state.advisory.list_lost_lock_uids()))
             .await?;
         if !self.is_forbidden {
             shared.state.lock().process.replay_gate.restart_replay();
@@ -216,6 +223,9 @@ impl Replay {
         let mut unchanged_inodes = BTreeSet::new();
         if is_complete && (self.is_unseen || !self.has_changed_answer) {
             unchanged_inodes = self.lock_writable_files(shared).await.unwrap_or_default();
+        }
+        if !unchanged_inodes.is_empty() && self.may_enter_critical_section(shared).await? {
+            unchanged_inodes.clear();
         }
         self.retain_stores(shared, &unchanged_inodes);
         let modified_files =
@@ -240,7 +250,7 @@ impl Replay {
             listener.handle_replay(&report);
         }
         let mut state = shared.state.lock();
-        state.process.lost_lock_uids.clear();
+        state.advisory.lost_locks = Vec::new();
         state.process.replay_gate = ReplayGate::default();
         state.signals.state_changed.notify_waiters();
         Ok(std::mem::take(&mut self.changes))
@@ -328,9 +338,7 @@ impl Replay {
             let is_unseen =
                 self.is_unseen && !operation.state.process.replay_gate.has_released_write(self.next_index);
             match Repetition::repeat_steps(operation, own_steps, &self.context, self.next_index) {
-                Ok(effects)
-                    if effects.is_destructive && permission == Permission::NoDestruction && !is_unseen =>
-                {
+                Ok(effects) if !is_unseen && !permission.allows_effects(&effects) => {
                     Err(Conflict::Destructive)
                 }
                 Ok(effects) => {
@@ -396,7 +404,11 @@ impl Replay {
         let may_have_hidden_store = self.may_have_hidden_store(&shared.state.read().process.replay_gate);
         let is_verified =
             !self.has_changed_answer && !self.cached_files.has_unverified_files() && !may_have_hidden_store;
-        let permission = if is_verified { Permission::AnyChange } else { Permission::NoDestruction };
+        let permission = match self.records[index].role {
+            Role::Writeback if self.stores.has_lost_writeback_lock => Permission::NoChange,
+            _ if is_verified => Permission::AnyChange,
+            _ => Permission::NoDestruction,
+        };
         let mut result = self.repeat_steps(shared, None, permission).await?;
         if matches!(result, Err(Conflict::Destructive)) {
             if may_have_hidden_store && !self.has_changed_answer {

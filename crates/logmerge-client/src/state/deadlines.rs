@@ -70,7 +70,7 @@ impl State {
             });
         let PeriodDelays { is_writing_back, has_slow_load } = self.revocation_delays.finish_period();
         if ((is_writing_back || awaits_other_client) && can_commit)
-            || (awaits_slow_commit && has_write_progress)
+            || ((awaits_slow_commit || self.advisory.writeback_locks.is_releasing()) && has_write_progress)
             || has_slow_load
         {
             self.send(ClientMessage::ExtendRevocations);

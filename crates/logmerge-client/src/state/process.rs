@@ -1,7 +1,5 @@
 //! The part of the state that survives a fence.
 
-use std::collections::BTreeSet;
-
 use logmerge_format::Sequence;
 use logmerge_rpc::messages::{FenceRecord, RaftPosition, Refusal, SweepPermit, WitnessRecord};
 
@@ -41,8 +39,6 @@ pub(crate) struct ProcessState {
     pub has_unreported_rejoin: bool,
     pub last_fence_record: Option<FenceRecord>,
     pub boot_id: Option<u128>,
-    /// The uids of the advisory locks that a registration could not reclaim.
-    pub lost_lock_uids: BTreeSet<u32>,
     /// As last reported to the leader.
     pub refusals: Vec<Refusal>,
     /// Of the latest request for a sweep that has not started.

@@ -25,7 +25,7 @@ impl State {
                 .iter_records()
                 .map(|record| record.transaction_number)
                 .min(),
-            advisory_locks: self.advisory.held().to_vec(),
+            advisory_locks: self.advisory.list_reported_locks(),
             fenced_client_id: self.advisory.fenced_client_id(),
             refusals: self.process.refusals.clone(),
             credit: self

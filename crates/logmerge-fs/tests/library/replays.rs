@@ -2,6 +2,7 @@
 
 mod mapped_pages;
 mod times;
+mod writeback_locks;
 
 use std::time::Duration;
 

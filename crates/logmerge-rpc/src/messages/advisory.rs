@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 
-use logmerge_format::InodeNumber;
+use logmerge_format::{InodeNumber, VariantSince};
 use serde::{Deserialize, Serialize};
 
 use super::RequestId;
@@ -24,6 +24,21 @@ pub struct AdvisoryLock {
 }
 
 impl AdvisoryLock {
+    /// A **writeback lock** stands for the unlocks and tests on `inode` that may follow uncommitted stores through mappings. It
+    /// conflicts with all locks of other clients, and with none of its own client. No lock of a program ends at its last byte.
+    pub fn for_writeback(inode: InodeNumber, is_flock: bool) -> Self {
+        let (owner, process_id, uid, last_byte) = (u64::MAX, 0, u32::MAX, u64::MAX);
+        Self { inode, is_flock, owner, process_id, uid, first_byte: 0, last_byte, is_exclusive: true }
+    }
+
+    pub fn to_writeback_lock(self) -> Self {
+        Self::for_writeback(self.inode, self.is_flock)
+    }
+
+    pub fn is_writeback_lock(&self) -> bool {
+        *self == self.to_writeback_lock()
+    }
+
     pub fn overlaps(&self, other: &Self) -> bool {
         (self.inode, self.is_flock) == (other.inode, other.is_flock)
             && self.first_byte <= other.last_byte
@@ -205,4 +220,7 @@ pub enum ServerAdvisoryMessage {
         confirmation_id: u64,
         inode: InodeNumber,
     },
+    /// The client commits its mapped pages and unlocks this writeback lock before it answers the next `ConfirmAdvisoryLocks`.
+    #[serde(with = "VariantSince::<6>")]
+    RevokeWritebackLock(AdvisoryLock),
 }

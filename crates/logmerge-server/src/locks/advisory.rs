@@ -3,6 +3,7 @@
 //!
 //! The kernel reports the last `close` of a file after that call has returned. So a conflict that would fail a
 //! system call is first confirmed by its holder, which sends the unlocks of its closed files before it answers.
+//! A request that meets a [writeback lock](AdvisoryLock::for_writeback) waits in the same way, and revokes it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -64,8 +65,21 @@ impl AdvisoryTable {
         self.evaluate_request(PendingConfirmation { request, holder_ids: Vec::new(), deadline: None })
     }
 
-    fn evaluate_request(&mut self, mut pending: PendingConfirmation) -> Option<ClientId> {
+    fn evaluate_request(&mut self, pending: PendingConfirmation) -> Option<ClientId> {
         let AdvisoryRequest { client_id, request_id, action, lock, confirms_conflict } = pending.request;
+        if action == AdvisoryAction::Lock && lock.is_writeback_lock() && self.is_contended(client_id, lock) {
+            self.messages
+                .push((client_id, ServerAdvisoryMessage::Advisory { request_id, conflict: Some(lock) }));
+            return None;
+        }
+        // Only a replay tests without a confirmation, and two replays must not wait for each other.
+        let may_wait = action == AdvisoryAction::Lock || action == AdvisoryAction::Test && confirms_conflict;
+        if let Some(holder_id) = self.find_writeback_holder(lock).filter(|id| may_wait && *id != client_id) {
+            self.messages
+                .push((holder_id, ServerAdvisoryMessage::RevokeWritebackLock(lock.to_writeback_lock())));
+            self.request_confirmation(pending, holder_id);
+            return Some(holder_id);
+        }
         if action != AdvisoryAction::Unlock
             && self.fenced_locks.needs_record(lock)
             && self.find_conflict(client_id, lock).is_none()
@@ -76,18 +90,38 @@ impl AdvisoryTable {
         let (holder_id, conflict) = self.apply_action(client_id, action, lock).unzip();
         if let Some(holder_id) = holder_id.filter(|id| confirms_conflict && !pending.holder_ids.contains(id))
         {
-            self.last_confirmation_id += 1;
-            let confirmation_id = self.last_confirmation_id;
-            pending.holder_ids.push(holder_id);
-            self.confirmations.insert(confirmation_id, pending);
-            self.messages.push((
-                holder_id,
-                ServerAdvisoryMessage::ConfirmAdvisoryLocks { confirmation_id, inode: lock.inode },
-            ));
+            self.request_confirmation(pending, holder_id);
         } else {
             self.messages.push((client_id, ServerAdvisoryMessage::Advisory { request_id, conflict }));
         }
         holder_id
+    }
+
+    fn request_confirmation(&mut self, mut pending: PendingConfirmation, holder_id: ClientId) {
+        self.last_confirmation_id += 1;
+        let (confirmation_id, inode) = (self.last_confirmation_id, pending.request.lock.inode);
+        pending.holder_ids.push(holder_id);
+        self.confirmations.insert(confirmation_id, pending);
+        self.messages
+            .push((holder_id, ServerAdvisoryMessage::ConfirmAdvisoryLocks { confirmation_id, inode }));
+    }
+
+    /// Whether another client than `client_id` holds or waits for a lock that the writeback `lock` would exclude.
+    fn is_contended(&self, client_id: ClientId, lock: AdvisoryLock) -> bool {
+        let waiting =
+            self.confirmations.values().map(|pending| &pending.request).chain(&self.unrecorded_requests);
+        let requester_ids =
+            waiting.filter(|request| request.lock.overlaps(&lock)).map(|request| &request.client_id);
+        let watcher_ids = self.inodes.get(&lock.inode).into_iter().flat_map(|locks| &locks.watchers);
+        self.find_conflict(client_id, lock).is_some()
+            || requester_ids.chain(watcher_ids).any(|id| *id != client_id)
+            || self.fenced_locks.would_break_lock(lock)
+    }
+
+    /// The client that has the writeback lock on the file of `lock`.
+    fn find_writeback_holder(&self, lock: AdvisoryLock) -> Option<ClientId> {
+        let mut holders = self.inodes.get(&lock.inode)?.held.iter();
+        holders.find(|(_, held)| held.contains_lock(lock.to_writeback_lock())).map(|(id, _)| *id)
     }
 
     pub fn confirm_locks(&mut self, confirmation_id: u64) {
@@ -179,7 +213,12 @@ impl AdvisoryTable {
 
     fn find_conflict(&self, client_id: ClientId, lock: AdvisoryLock) -> Option<(ClientId, AdvisoryLock)> {
         self.inodes.get(&lock.inode)?.held.iter().find_map(|(&id, held)| {
-            Some((id, held.iter_conflicts(lock, (id == client_id).then_some(lock.owner)).next()?))
+            let is_own = id == client_id;
+            if is_own && lock.is_writeback_lock() {
+                return None;
+            }
+            let mut conflicts = held.iter_conflicts(lock, is_own.then_some(lock.owner));
+            Some((id, conflicts.find(|other| !(is_own && other.is_writeback_lock()))?))
         })
     }
 

@@ -86,6 +86,14 @@ impl FencedLocks {
             .any(|start_index| !self.history.has_grant_after(lock.into(), start_index))
     }
 
+    /// Whether a grant of `lock` would break a lock that a fenced client is known to have.
+    pub fn would_break_lock(&self, lock: AdvisoryLock) -> bool {
+        let mut copies = self.copies.range((lock.inode, ClientId(0))..=(lock.inode, ClientId(u64::MAX)));
+        copies.any(|((_, client_id), held)| {
+            held.iter_conflicts(lock, None).any(|other| self.history.is_intact(*client_id, other))
+        })
+    }
+
     pub fn mark_obsolete(&mut self, client_id: ClientId) {
         self.obsolete_ids.extend(self.history.get_start_index(client_id).map(|_| client_id));
     }

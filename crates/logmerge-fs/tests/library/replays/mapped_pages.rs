@@ -8,6 +8,16 @@ use super::*;
 
 const PART_BYTES: usize = 256;
 
+pub(super) fn create_unrestricted_credentials() -> Credentials {
+    let all_ids = Vec::from_iter(std::iter::once(0..u64::MAX));
+    Credentials {
+        capabilities: u64::MAX,
+        mapped_uids: all_ids.clone(),
+        mapped_gids: all_ids,
+        ..Credentials::default()
+    }
+}
+
 /// Its writebacks stay deferred.
 struct DeferringKernel(PageState);
 
@@ -18,13 +28,7 @@ impl Kernel for DeferringKernel {
     }
 
     fn read_credentials(&self, _: Caller) -> Credentials {
-        let all_ids = Vec::from_iter(std::iter::once(0..u64::MAX));
-        Credentials {
-            capabilities: u64::MAX,
-            mapped_uids: all_ids.clone(),
-            mapped_gids: all_ids,
-            ..Credentials::default()
-        }
+        create_unrestricted_credentials()
     }
 
     async fn deliver_closes(self: Arc<Self>, _: bool) {}
