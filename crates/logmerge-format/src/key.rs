@@ -101,8 +101,9 @@ pub struct Key {
 impl Ord for Key {
     #[inline(always)]
     fn cmp(&self, other: &Self) -> Ordering {
-        let [left_words, right_words] = [self, other].map(|key| key.head.as_chunks::<8>().0);
-        for (left, right) in left_words.iter().zip(right_words) {
+        let (left_words, right_words) = (self.head.as_chunks::<8>().0, other.head.as_chunks::<8>().0);
+        for index in 0..left_words.len() {
+            let (left, right) = (&left_words[index], &right_words[index]);
             if left != right {
                 return u64::from_be_bytes(*left).cmp(&u64::from_be_bytes(*right));
             }
