@@ -131,7 +131,7 @@ impl Callers for LinuxPort {
     }
 
     fn read_request_stack(&self, thread_id: u32) -> Option<Box<dyn KernelStack>> {
-        KernelFunctions::read_request_stack(thread_id).map(box_stack)
+        KernelFunctions::find_request_stack(|| self.stack_files.read_file(thread_id)).map(box_stack)
     }
 
     async fn wait_for_request_stack(&self, thread_id: u32) -> Option<Box<dyn KernelStack>> {

@@ -15,6 +15,7 @@ use logmerge_fs::InodeNumber;
 use logmerge_runtime::Environment;
 
 use crate::callers::{SharedMappings, ThreadScans};
+use crate::linux::process::ThreadFiles;
 use crate::options::MountOptions;
 use crate::own_mount::OwnMount;
 use crate::own_mount::tlb_barrier::BarrierProcesses;
@@ -33,6 +34,7 @@ pub struct LinuxPort {
     notifier: OnceLock<fuser::Notifier>,
     barrier_processes: Arc<BarrierProcesses>,
     shared_mappings: SharedMappings,
+    stack_files: ThreadFiles,
     thread_scans: ThreadScans,
 }
 
@@ -60,6 +62,7 @@ impl LinuxPort {
             notifier: OnceLock::new(),
             barrier_processes: Arc::default(),
             shared_mappings: SharedMappings::default(),
+            stack_files: ThreadFiles::new("stack"),
             thread_scans: ThreadScans::new(environment),
             options,
         })

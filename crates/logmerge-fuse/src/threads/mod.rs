@@ -11,6 +11,7 @@
 
 mod barrier;
 mod parking;
+mod pinning;
 mod placement;
 mod polling;
 
@@ -107,7 +108,8 @@ impl RequestThreads {
             }
         }
         let device = self.device.get().expect("set_device precedes the first request");
-        if !has_queued_request(device) {
+        // A lasting backlog is a burst too, so a lighter load needs no system call here.
+        if !self.polling.is_in_burst() || !has_queued_request(device) {
             self.backlog_count.store(0, Relaxed);
             self.polling.wait_for_request(device, now);
         } else if (request.has_new_caller || work_duration > LONG_REQUEST_DURATION)

@@ -3,14 +3,14 @@
 //! The scheduler wakes the daemon, and then the caller, on another core if one is idle, and waking a core costs
 //! several times as much as a request. So during a burst from one caller, one FUSE thread **follows** it:
 //!
-//! 1. The follower pins itself to the caller's core.
-//! 2. It takes the policy `SCHED_IDLE`. That core then counts as idle, so the reply wakes the caller on it.
-//! 3. The other FUSE threads park, so that the kernel wakes none of them.
+//! 1. The follower takes the policy `SCHED_IDLE`. Its core then counts as idle, so the threads that it wakes can run there.
+//! 2. The other FUSE threads park, so that the kernel wakes none of them.
+//! 3. The follower pins itself to the caller's core, and the reply then wakes the caller on it.
 //!
-//! A move costs several requests, and a core that counts as idle attracts other busy threads. So while the caller moves
-//! often, the follower omits steps 1 and 2.
+//! A move costs several requests, and some schedulers keep moving the caller. So the follower omits step 3 unless that makes
+//! the requests faster ([`super::pinning`]).
 //!
-//! Any other work on that core starves the follower. A monitor thread therefore ends the arrangement after one
+//! Any other work on its core starves the follower. A monitor thread therefore ends the arrangement after one
 //! period without progress, or when other callers appear, and starvation doubles the burst that starts the next one.
 //! Its wake-up would move the caller to another core, so a follower that makes progress postpones it.
 //! Nothing runs between bursts, and the caller's own scheduling is never changed. See `journal/fuse-thread-placement.md`.
@@ -29,17 +29,15 @@ use rustix::time::{
     Itimerspec, TimerfdClockId, TimerfdFlags, TimerfdTimerFlags, Timespec, timerfd_create, timerfd_settime,
 };
 
-use crate::linux::process::ThreadStatistics;
+use super::pinning::PinningPolicy;
+use crate::linux::process::{ThreadFiles, ThreadStatistics, parse_last_core};
 
 /// A starvation lasts at most two of these after the next core check was due.
 const MONITOR_PERIOD: Duration = Duration::from_millis(3);
 /// How often the follower checks whether the caller has moved.
-const CORE_CHECK_PERIOD: Duration = Duration::from_millis(1);
+const CORE_CHECK_PERIOD: Duration = Duration::from_micros(150);
 /// That period grows to this length while the caller stays.
 const MAX_CORE_CHECK_PERIOD: Duration = Duration::from_millis(12);
-/// The follower moves at most once in this time on average, and at most `MAX_CONSECUTIVE_MOVES` times at once.
-const MOVE_INTERVAL: Duration = Duration::from_millis(16);
-const MAX_CONSECUTIVE_MOVES: u32 = 3;
 /// A longer time between two requests ends a burst.
 const MAX_REQUEST_INTERVAL: Duration = Duration::from_millis(8);
 const MIN_BURST_REQUESTS: u32 = 32;
@@ -72,8 +70,9 @@ struct Burst {
     required_count: u32,
     core_check_time: Instant,
     core_change_time: Instant,
-    /// When the moves so far would have ended, at one per `MOVE_INTERVAL`.
-    moves_end_time: Instant,
+    /// When the follower last postponed the monitor.
+    postponement_time: Instant,
+    pinning: PinningPolicy,
     /// The core to which the follower is pinned.
     core: Option<usize>,
 }
@@ -87,6 +86,7 @@ pub enum PlacementRole {
 pub struct ThreadPlacement {
     allowed_cores: CpuSet,
     burst: Mutex<Burst>,
+    stat_files: ThreadFiles,
     /// The follower's thread id, or 0. It changes only under `burst`, which a starved follower may hold.
     follower: AtomicI32,
     /// Requests since the monitor last ran or was postponed: those that the follower served, and those of other callers.
@@ -117,18 +117,21 @@ impl ThreadPlacement {
                 required_count: MIN_BURST_REQUESTS,
                 core_check_time: Instant::now(),
                 core_change_time: Instant::now(),
-                moves_end_time: Instant::now(),
+                postponement_time: Instant::now(),
+                pinning: PinningPolicy::new(),
                 core: None,
             }),
+            stat_files: ThreadFiles::new("stat"),
             follower: AtomicI32::new(0),
             served_count: AtomicU32::new(0),
             foreign_count: AtomicU32::new(0),
             is_pinned: AtomicBool::new(false),
             monitor: OnceLock::new(),
             monitor_timer: timerfd_create(TimerfdClockId::Monotonic, TimerfdFlags::CLOEXEC)?,
-            followed_counter: environment
-                .metrics
-                .register_metric("fuse_followed_requests", "FUSE requests served on the caller's core"),
+            followed_counter: environment.metrics.register_metric(
+                "fuse_followed_requests",
+                "FUSE requests served by a thread that follows their caller",
+            ),
         });
         let weak = Arc::downgrade(&placement);
         let monitor = thread::Builder::new().name("fuse-placement".into()).spawn(|| run_monitor(weak))?;
@@ -147,9 +150,17 @@ impl ThreadPlacement {
         let interval = now - std::mem::replace(&mut burst.last_request_time, now);
         match self.get_follower() {
             Some(_) if caller_id != burst.caller_id => _ = self.foreign_count.fetch_add(1, Ordering::Relaxed),
-            Some(follower) if follower == thread && now >= burst.core_check_time => {
+            Some(follower) if follower == thread => {
+                let was_pinning = burst.pinning.is_pinning();
+                burst.pinning.record_request(interval);
+                if now < burst.core_check_time && burst.pinning.is_pinning() == was_pinning {
+                    return;
+                }
                 self.move_to_caller(&mut burst, now);
-                if self.foreign_count.load(Ordering::Relaxed) == 0 {
+                if self.foreign_count.load(Ordering::Relaxed) == 0
+                    && burst.core_check_time > burst.postponement_time + MONITOR_PERIOD / 3
+                {
+                    burst.postponement_time = now;
                     self.set_monitor_timer(burst.core_check_time - now + MONITOR_PERIOD);
                     burst.followed_count = burst.followed_count.saturating_add(self.take_served_count());
                 }
@@ -162,7 +173,9 @@ impl ThreadPlacement {
             None => {
                 self.follower.store(thread.as_raw_pid(), Ordering::Relaxed);
                 self.monitor.get().inspect(|monitor| monitor.unpark());
+                burst.core_change_time = now;
                 self.move_to_caller(&mut burst, now);
+                let _ = set_policy(thread, libc::SCHED_IDLE);
             }
         }
     }
@@ -185,10 +198,13 @@ impl ThreadPlacement {
         // A late check then wastes at most a 16th of the time for which the caller has stayed.
         burst.core_check_time =
             now + ((now - burst.core_change_time) / 16).clamp(CORE_CHECK_PERIOD, MAX_CORE_CHECK_PERIOD);
-        if burst.core.is_none() && now < burst.moves_end_time {
+        if !burst.pinning.is_pinning() {
+            if burst.core.take().is_some() {
+                self.unpin_thread(gettid());
+            }
             return;
         }
-        let core = ThreadStatistics::read(burst.caller_id).get_core();
+        let core = parse_last_core(&self.stat_files.read_file(burst.caller_id));
         let Some(core) = core.filter(|core| *core < CpuSet::MAX_CPU && self.allowed_cores.is_set(*core))
         else {
             return;
@@ -196,25 +212,17 @@ impl ThreadPlacement {
         if burst.core == Some(core) {
             return;
         }
-        burst.moves_end_time = burst.moves_end_time.max(now) + MOVE_INTERVAL;
-        if burst.moves_end_time > now + MOVE_INTERVAL * MAX_CONSECUTIVE_MOVES {
-            burst.core = None;
-            return self.unpin_thread(gettid());
-        }
         (burst.core_change_time, burst.core_check_time) = (now, now + CORE_CHECK_PERIOD);
         let mut cores = CpuSet::new();
         cores.set(core);
         let _ = sched_setaffinity(None, &cores);
-        if burst.core.replace(core).is_none() {
-            self.is_pinned.store(true, Ordering::Relaxed);
-            let _ = set_policy(gettid(), libc::SCHED_IDLE);
-        }
+        burst.core = Some(core);
+        self.is_pinned.store(true, Ordering::Relaxed);
     }
 
     fn unpin_thread(&self, thread: Pid) {
         self.is_pinned.store(false, Ordering::Relaxed);
-        // Both fail if the thread has exited.
-        let _ = set_policy(thread, libc::SCHED_OTHER);
+        // Fails if the thread has exited.
         let _ = sched_setaffinity(Some(thread), &self.allowed_cores);
     }
 
@@ -250,13 +258,16 @@ impl ThreadPlacement {
 
         let mut burst = loop {
             let burst = self.burst.try_lock();
+            let _ = set_policy(follower, libc::SCHED_OTHER);
             self.unpin_thread(follower);
             match burst {
                 Some(burst) => break burst,
                 None => thread::sleep(MONITOR_PERIOD / 30),
             }
         };
-        if is_starved && let Some(core) = burst.core {
+        let find_core = || parse_last_core(&self.stat_files.read_file(follower.as_raw_pid() as u32));
+        if is_starved && let Some(core) = burst.core.or_else(find_core).filter(|core| *core < CpuSet::MAX_CPU)
+        {
             // It would otherwise wait on that core until the load balancer moves it.
             let mut other_cores = self.allowed_cores;
             other_cores.unset(core);

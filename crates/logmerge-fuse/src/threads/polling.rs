@@ -20,7 +20,7 @@ const BACKOFF_FACTOR: u32 = 32;
 const MAX_BACKOFF: Duration = Duration::from_secs(1);
 
 thread_local! {
-    /// When this thread, as the reader, found the kernel's queue empty.
+    /// When this thread, as the reader, began to wait for a request.
     static WAIT_START_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
 }
 
@@ -65,7 +65,7 @@ impl PollingPolicy {
         }
     }
 
-    /// Called by the reader if the queue was empty at `start_time`. Returns when it is to call `read`.
+    /// Called by the reader at `start_time`, unless it has found a request in the queue. Returns when it is to call `read`.
     pub fn wait_for_request(&self, device: &OwnedFd, start_time: Instant) {
         WAIT_START_TIME.set(Some(start_time));
         let to_micros = |time: Instant| (time - self.creation_time).as_micros() as u64;

@@ -6,6 +6,7 @@
 mod credentials;
 mod progress;
 mod system_call;
+mod thread_files;
 
 use std::io;
 
@@ -20,6 +21,7 @@ pub use self::progress::{
     list_descendant_threads,
 };
 pub use self::system_call::{ReadArguments, SystemCall, WriteArguments};
+pub use self::thread_files::ThreadFiles;
 
 /// Enough for `stat`, and for the innermost 64 frames, which is all that `stack` has.
 const USUAL_FILE_BYTES: usize = 4096;
@@ -42,12 +44,16 @@ pub fn check_proc_namespace() -> io::Result<()> {
     }
 }
 
+fn format_thread_path(thread_id: u32, name: &str) -> String {
+    format!("/proc/{thread_id}/task/{thread_id}/{name}")
+}
+
 /// Returns an empty string if the file cannot be read. Except for `status`, this waits while the thread is in `execve`, which
 /// may send a FLUSH: a FUSE thread may call it only for the sender of its current request, if that is not a FLUSH.
 pub fn read_thread_file(thread_id: u32, name: &str) -> String {
     let mut bytes = Vec::with_capacity(USUAL_FILE_BYTES);
     // `Take` saves the two system calls with which a `File` estimates its length.
-    let _ = std::fs::File::open(format!("/proc/{thread_id}/task/{thread_id}/{name}"))
+    let _ = std::fs::File::open(format_thread_path(thread_id, name))
         .and_then(|file| io::Read::read_to_end(&mut io::Read::take(file, u64::MAX), &mut bytes));
     // A thread's name need not be UTF-8, which the parsers require.
     String::from_utf8_lossy(&bytes).into_owned()
@@ -63,7 +69,12 @@ pub struct KernelFunctions(String);
 impl KernelFunctions {
     /// The stack of a thread that is waiting for a reply.
     pub fn read_request_stack(thread_id: u32) -> Option<Self> {
-        let mut stacks = (0..STACK_READ_ATTEMPTS).map(|_| Self(read_thread_file(thread_id, "stack")));
+        Self::find_request_stack(|| read_thread_file(thread_id, "stack"))
+    }
+
+    /// Like [`Self::read_request_stack`]. `read_stack` returns the contents of the thread's `stack` file.
+    pub fn find_request_stack(read_stack: impl Fn() -> String) -> Option<Self> {
+        let mut stacks = (0..STACK_READ_ATTEMPTS).map(|_| Self(read_stack()));
         stacks.find(|stack| stack.contains_any(&["fuse_"]))
     }
 
@@ -140,11 +151,6 @@ impl ThreadStatistics {
         self.0.as_ref().is_some_and(|stat| stat.flags & flag as u32 != 0)
     }
 
-    /// The core on which the thread last ran.
-    pub fn get_core(&self) -> Option<usize> {
-        self.0.as_ref()?.processor?.try_into().ok()
-    }
-
     /// As in `proc_pid_stat(5)`.
     pub fn get_state(&self) -> Option<char> {
         Some(self.0.as_ref()?.state)
@@ -157,6 +163,13 @@ impl ThreadStatistics {
     fn get_cpu_ticks(&self) -> Option<u64> {
         self.0.as_ref().map(|stat| stat.utime + stat.stime)
     }
+}
+
+/// Returns the core on which a thread last ran, from the contents of its `stat` file. [`ThreadStatistics`] would parse all 52 fields.
+pub fn parse_last_core(contents: &str) -> Option<usize> {
+    // The name, which is field 2, can contain any character.
+    const INDEX_AFTER_NAME: usize = 39 - 3;
+    contents.rsplit_once(") ")?.1.split(' ').nth(INDEX_AFTER_NAME)?.parse().ok()
 }
 
 /// The contents of `/proc/TID/status`, unless the thread has exited.
@@ -196,6 +209,20 @@ impl ThreadStatus {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn last_core_is_found_for_a_thread_whose_name_has_a_parenthesis() {
+        let read_cores = || {
+            rustix::thread::set_name(c"a) 1 2").unwrap();
+            let (core, mut cores) = (rustix::thread::sched_getcpu(), rustix::thread::CpuSet::new());
+            cores.set(core);
+            rustix::thread::sched_setaffinity(None, &cores).unwrap();
+            let thread_id = rustix::thread::gettid().as_raw_pid() as u32;
+            (parse_last_core(&read_thread_file(thread_id, "stat")), core)
+        };
+        let (actual, expected) = std::thread::spawn(read_cores).join().unwrap();
+        assert_eq!(actual, Some(expected));
+    }
 
     #[test]
     fn thread_with_a_truncated_name_maps_to_its_process_and_group() {
