@@ -16,3 +16,11 @@ Script: `fences/path-walk-makes-sibling-mkdir-drop-changes`, an expected failure
 
 The probable reason is that a reply counts as a permission check only if a lookup follows, and a name with a TTL has none. The check before a create, removal or rename is not followed by one either.
 So a fix also needs the caller's kernel stack for each such request, or no TTL for names, which [took 53 to 57 requests for a file instead of 14](../name-cache.md#measurements). Every node that writes would pay that at all times. The attempt was not kept.
+
+**No fix without further requests.** A second review, of the kernel's source, built nothing. Let a job `stat` the directory during its TTL, after a change that the other node then misses. The mount gets the same requests as in the script, and must drop the changes in that run.
+
+| Idea | Why it fails |
+|---|---|
+| Keep only the atime invalid, as a listing does. `fuse_permission` ignores that field, and `stat` does not | `fuse_update_get_attr` tests only the fields that a caller requests, so `statx` of the mtime alone is still answered from the cache. Each GETATTR reply also makes the atime valid again |
+| Mount without `default_permissions`, so that a walk needs no attributes | A name with a TTL would then be walked without any check of its directory's permissions |
+| Give no TTL once a renewal is late | The changes since the last commit precede that, and the script's job renames over a committed file in each step |

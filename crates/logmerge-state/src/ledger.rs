@@ -492,6 +492,36 @@ impl Ledger {
         }
     }
 
+    fn is_in_client_batch(&self, segment_id: SegmentId) -> bool {
+        let batch = self.open_batches.get(&locate_segment(segment_id).0);
+        batch.is_some_and(|batch| matches!(batch.writer, Writer::Client(_)))
+    }
+
+    /// Returns the clients' segments that have been sealed since `earlier` without ever having a published block. A closed batch has
+    /// no writer, so only the batches count that are open in `earlier` or in the later version `intermediate`.
+    pub fn list_abandoned_segments(
+        &self,
+        earlier: &Self,
+        intermediate: &Self,
+    ) -> BTreeMap<SegmentId, SegmentState> {
+        let change_count = self.version.saturating_sub(earlier.version);
+        let first_index = self.recent_changes.len().checked_sub(change_count as usize);
+        let mut change_counts = BTreeMap::<SegmentId, usize>::new();
+        for &(batch_index, mask) in first_index.map(|index| self.recent_changes.skip(index)).iter().flatten()
+        {
+            list_segments(batch_index, mask).for_each(|id| *change_counts.entry(id).or_default() += 1);
+        }
+        // A publication is a change of its own, beside the seal.
+        let is_abandoned = |&(id, change_count): &(SegmentId, usize)| {
+            change_count == 1
+                && self.get_writer(id).is_none()
+                && [earlier, intermediate].into_iter().any(|ledger| ledger.is_in_client_batch(id))
+                && !earlier.segments.contains_key(&id)
+        };
+        let abandoned = change_counts.into_iter().filter(is_abandoned).take(MAX_READ_SEGMENTS);
+        abandoned.map(|(id, _)| (id, self.get_segment_state(id))).collect()
+    }
+
     /// Returns `None` if the changes after `after_version` are not retained.
     pub fn read_changes(
         &self,

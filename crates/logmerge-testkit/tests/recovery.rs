@@ -927,7 +927,6 @@ async fn fsck_names_a_deleted_snapshot_that_a_rollback_brings_back_without_its_b
 }
 
 #[tokio::test(start_paused = true)]
-#[ignore = "expected failure: a free waits only for the record of its own store"]
 async fn no_published_block_is_freed_before_the_witnesses_have_recorded_that() {
     let cluster = start_with_snapshot().await;
     let initial_bytes = cluster.get_store_used_bytes(STORES[0]);
@@ -935,6 +934,10 @@ async fn no_published_block_is_freed_before_the_witnesses_have_recorded_that() {
     _ = timeout(LEASE, connect_admin(&cluster).delete_snapshot("old")).await;
     sleep(2 * LEASE).await;
     assert_eq!(cluster.get_store_used_bytes(STORES[0]), initial_bytes);
+
+    cluster.start_node(STORES[1]).await;
+    sleep(2 * LEASE).await;
+    assert!(cluster.get_store_used_bytes(STORES[0]) < initial_bytes);
 }
 
 #[tokio::test(start_paused = true)]

@@ -22,6 +22,7 @@ use super::held_views::HeldViews;
 use super::snapshots::SnapshotJobs;
 use super::store_probe::count_writable_groups;
 use super::upgrade::NodeReports;
+use super::witnessed_ledger::WitnessedLedger;
 use super::{Node, Roster, Witnesses};
 use crate::merge::MergeScheduler;
 use crate::session::SessionService;
@@ -43,6 +44,7 @@ pub(super) struct Leader {
     /// By server index.
     server_lags: Mutex<BTreeMap<u32, LagDetector>>,
     pub held_views: Mutex<HeldViews>,
+    pub witnessed_ledger: WitnessedLedger,
     pub snapshot_jobs: SnapshotJobs,
     pub node_reports: Arc<Mutex<NodeReports>>,
     pub load_reports: Mutex<LoadReports>,
@@ -118,6 +120,7 @@ impl Leader {
             store_health: Mutex::default(),
             server_lags: Mutex::default(),
             held_views: Mutex::default(),
+            witnessed_ledger: WitnessedLedger::default(),
             node_reports: Arc::default(),
             load_reports: Mutex::default(),
             start_time: Instant::now(),

@@ -28,6 +28,7 @@ mod upgrade;
 mod usage;
 mod usage_count;
 mod witness_changes;
+mod witnessed_ledger;
 mod witnesses;
 
 use std::convert::Infallible;
@@ -312,6 +313,7 @@ impl Node {
                 leader.monitor_quorum_round_trip(),
                 leader.probe_reporting_stores(),
                 witnesses.announce_generation(),
+                leader.witnessed_ledger.maintain_copy(&witnesses),
                 leader.replace_failed_witnesses(&witnesses),
                 leader.extend_revocations_during_store_outages(&witnesses),
             )

@@ -211,16 +211,13 @@ impl Leader {
             ServerRequest::ReadLedger { store_id, first_segment_id } => {
                 let state = self.read_confirmed_state().await?;
                 check_store(&state, store_id)?;
-                let map = state.cluster_map();
-                let page = state.ledger.read_page(map, store_id, first_segment_id);
-                ServerResponse::LedgerPage(self.held_views.lock().extend_page(page, map, store_id))
+                ServerResponse::LedgerPage(self.read_ledger_page(&state, store_id, first_segment_id).await?)
             }
             ServerRequest::ReadLedgerChanges { store_id, after_version } => {
                 let state = self.read_confirmed_state().await?;
                 check_store(&state, store_id)?;
-                let changes = state.ledger.read_changes(state.cluster_map(), store_id, after_version);
                 ServerResponse::LedgerChanges(
-                    changes.and_then(|changes| self.held_views.lock().extend_changes(changes, store_id)),
+                    self.read_ledger_changes(&state, store_id, after_version).await?,
                 )
             }
             ServerRequest::HeldView { view_id, request } => {

@@ -212,3 +212,29 @@ fn ledger_matches_the_model_and_a_restored_replica_stays_identical() {
         BTreeSet::from(["expired changes", "invalid", "partial changes", "refused", "released"])
     );
 }
+
+#[test]
+fn segment_is_abandoned_only_if_no_version_since_the_earlier_one_refers_to_it() {
+    let (mut ledger, writer) = (crate::Ledger::default(), Writer::Client(ClientId(1)));
+    let publish_block = |ledger: &mut crate::Ledger, segment_id| {
+        let write = SegmentWrite { segment_id, block_indexes: 0..1, length_bytes: 10, epoch: 1 };
+        ledger.publish_writes(SegmentKind::Data, &[write]);
+    };
+    let [abandoned, published_earlier, freed, published_later, open] = [0, 1, 2, 3, 4].map(SegmentId);
+    ledger.allocate_segments(writer, 6);
+    let intent_segment = SegmentId(ledger.allocate_segments(Writer::IntentLog(ClientId(1)), 1).start);
+    publish_block(&mut ledger, published_earlier);
+    let earlier = ledger.clone();
+
+    [freed, published_later, open].into_iter().for_each(|id| publish_block(&mut ledger, id));
+    ledger.free_segment(freed);
+    [abandoned, published_earlier, published_later, intent_segment]
+        .into_iter()
+        .for_each(|id| ledger.seal_segment(id));
+    let allocated_later = SegmentId(ledger.allocate_segments(writer, 2).start);
+    ledger.seal_segment(allocated_later);
+    let intermediate = ledger.clone();
+    ledger.seal_segment(open);
+    let abandoned_ids = Vec::from_iter(ledger.list_abandoned_segments(&earlier, &intermediate).into_keys());
+    assert_eq!(abandoned_ids, [abandoned, allocated_later]);
+}
