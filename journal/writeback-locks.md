@@ -29,6 +29,7 @@ This **writeback lock** is an ordinary advisory lock with a reserved owner. So r
 | Any confirmation released it | A library test: a local conflict is confirmed too, and caused a writeback | A message of its own revokes it |
 | An unlock committed the logged changes without the stores | The `replays` suite, in 4 of 24 seeds. One removed an input and lost its mapped output | An unlock that commits changes first writes back the mappings of their uids |
 | The unlock requested it, and waited | That suite, in 5 of 24 seeds: an unlock whose replies were cut off now lost its lock | It is requested with the lock |
+| A periodic writeback counted as such a change | Reading: with a large mapping one is nearly always uncommitted | The uids come from the log, without its writebacks. The results below precede this |
 
 ## Results
 

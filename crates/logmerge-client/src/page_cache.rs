@@ -1,5 +1,6 @@
 //! Pages that programs modify without an operation, as they do through a kernel's shared mappings.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -22,8 +23,8 @@ pub trait PageCache: Send + Sync {
     /// Returns when the writeback of every earlier store through a mapping has been applied or has failed.
     async fn write_back_pages(self: Arc<Self>);
 
-    /// The same for the stores on which an uncommitted change may depend, as the removal of an input does on the output.
-    async fn write_back_pages_before_commit(self: Arc<Self>) {
+    /// The same for at least the files that one of `uids` can have modified.
+    async fn write_back_pages_of_uids(self: Arc<Self>, _uids: BTreeSet<u32>) {
         self.write_back_pages().await
     }
 

@@ -178,17 +178,13 @@ impl LossTracker {
 
     /// The uids that have lost a change since they were last resumed.
     pub fn list_uids_with_losses(&self) -> BTreeSet<u32> {
-        self.list_uids(TransactionStatus::Lost)
-    }
-
-    pub fn list_uids_with_uncommitted_changes(&self) -> BTreeSet<u32> {
-        self.list_uids(TransactionStatus::Pending)
-    }
-
-    fn list_uids(&self, status: TransactionStatus) -> BTreeSet<u32> {
         let history = self.history.lock();
-        let selected = history.iter().filter(|changes| changes.transaction.get_status() == status);
-        selected.flat_map(|changes| &changes.uids).copied().collect()
+        history
+            .iter()
+            .filter(|changes| changes.is_lost())
+            .flat_map(|changes| &changes.uids)
+            .copied()
+            .collect()
     }
 
     pub fn resume_uids(&self, is_resumed: impl Fn(u32) -> bool) {

@@ -190,11 +190,10 @@ impl FileSystem {
         table.inodes.iter().filter(|(_, entry)| entry.may_be_mapped).map(|(inode, _)| *inode).collect()
     }
 
-    /// Those of [`Self::list_mapped_inodes`] that a uid with an uncommitted change can have modified.
-    pub fn list_mapped_inodes_of_changing_uids(&self) -> Vec<InodeNumber> {
-        let (uids, mut inodes) =
-            (self.shared.losses.list_uids_with_uncommitted_changes(), self.list_mapped_inodes());
-        inodes.retain(|inode| !self.shared.page_writers.list_uids(*inode).is_disjoint(&uids));
+    /// Those of [`Self::list_mapped_inodes`] that one of `uids` can have modified.
+    pub fn list_mapped_inodes_of_uids(&self, uids: &BTreeSet<u32>) -> Vec<InodeNumber> {
+        let mut inodes = self.list_mapped_inodes();
+        inodes.retain(|inode| !self.shared.page_writers.list_uids(*inode).is_disjoint(uids));
         inodes
     }
 

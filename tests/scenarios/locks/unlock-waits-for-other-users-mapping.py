@@ -1,4 +1,4 @@
-"""Every unlock writes back and commits all mappings of its mount, so one user's mapping slows every other user's file locks.
+"""One user's busy mapping does not slow another user's file locks.
 
 One user locks and unlocks an empty file in a loop. Another user keeps storing into an unrelated mapping of 4 MiB.
 
@@ -50,4 +50,4 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     return rate * MAX_SLOWDOWN < idle_rate
 
 
-run_scenario(run_test, timeout=60)
+run_scenario(run_test, timeout=60, uses_tmpfs=True)

@@ -3,6 +3,7 @@
 //! The kernel would keep them until `munmap` or `msync`, or for 30 s. A thread of this process calls `sync_file_range`, which
 //! unlike an invalidation keeps the pages cached and mapped.
 
+use std::collections::BTreeSet;
 use std::ffi::OsString;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -89,8 +90,8 @@ impl PageCache for MountState {
         self.write_back_all_files().await;
     }
 
-    async fn write_back_pages_before_commit(self: Arc<Self>) {
-        self.write_back_files(self.file_system.list_mapped_inodes_of_changing_uids()).await;
+    async fn write_back_pages_of_uids(self: Arc<Self>, uids: BTreeSet<u32>) {
+        self.write_back_files(self.file_system.list_mapped_inodes_of_uids(&uids)).await;
     }
 
     fn get_page_state(&self, inode: InodeNumber) -> PageState {

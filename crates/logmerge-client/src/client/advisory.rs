@@ -185,17 +185,13 @@ impl Client {
     /// `answered_request` is that of a conflict, which only an earlier writeback lock shows to be with this client's own lock.
     async fn sync_before_signal(&self, lock: AdvisoryLock, answered_request: Option<RequestId>) {
         if let Some(cache) = self.shared.get_page_cache() {
-            let (is_deferred, has_changes) = {
-                let mut state = self.shared.state.lock();
-                (
-                    state.advisory.writeback_locks.try_use(lock, answered_request),
-                    state.has_uncommitted_changes(),
-                )
-            };
-            if !is_deferred {
-                cache.write_back_pages().await;
-            } else if has_changes {
-                cache.write_back_pages_before_commit().await;
+            let is_deferred =
+                self.shared.state.lock().advisory.writeback_locks.try_use(lock, answered_request);
+            // A change may depend on a store, as the removal of an input does on the output.
+            match is_deferred.then(|| self.shared.state.read().list_changing_uids()).flatten() {
+                None => cache.write_back_pages().await,
+                Some(uids) if !uids.is_empty() => cache.write_back_pages_of_uids(uids).await,
+                Some(_) => {}
             }
         }
         // `fsync` and the refusal of the uid report a loss.

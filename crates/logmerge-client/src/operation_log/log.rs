@@ -1,5 +1,6 @@
 //! The operations of one transaction, and the answers that were given between them. Each thread has its own part.
 
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -217,6 +218,19 @@ impl OperationLog {
     /// See [`TentativeAnswers::withdraw_answer`].
     pub(crate) fn withdraw_answer(&self, caller_id: u32, inode: InodeNumber) -> bool {
         self.tentative_answers.get().is_some_and(|answers| answers.withdraw_answer(caller_id, inode))
+    }
+
+    /// The uids of its changes other than writebacks.
+    pub(crate) fn list_changing_uids(&self) -> BTreeSet<u32> {
+        let mut uids = BTreeSet::new();
+        for thread in &self.threads {
+            let thread = thread.lock();
+            let headers =
+                thread.full_segments.iter().chain([&thread.segment]).flat_map(|segment| &segment.headers);
+            let changes = headers.filter(|header| header.has_writes && header.role != Role::Writeback);
+            uids.extend(changes.filter_map(|header| header.uid));
+        }
+        uids
     }
 
     /// Empties the log. The records are in an order in which the operations could have run one at a time.

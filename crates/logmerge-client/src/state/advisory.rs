@@ -1,5 +1,7 @@
 //! Connects the advisory locks with the session.
 
+use std::collections::BTreeSet;
+
 use logmerge_format::Version;
 use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ServerAdvisoryMessage};
 use tokio::sync::oneshot;
@@ -46,10 +48,13 @@ impl State {
         }
     }
 
-    pub fn has_uncommitted_changes(&self) -> bool {
-        let last_writes =
-            self.process.replay_gate.get_last_transaction().or(self.items.find_last_writes().cloned());
-        last_writes.is_some_and(|transaction| transaction.get_status() == TransactionStatus::Pending)
+    /// The uids with uncommitted changes other than writebacks, or `None` while a replay has their log.
+    pub fn list_changing_uids(&self) -> Option<BTreeSet<u32>> {
+        let batches = self.items.list_batches().into_iter();
+        let pending = batches
+            .filter(|batch| batch.has_writes && batch.handle.get_status() == TransactionStatus::Pending);
+        let uids = pending.flat_map(|batch| batch.log.list_changing_uids());
+        (!self.process.replay_gate.is_closed()).then(|| uids.collect())
     }
 
     /// Call it when the stores on which the locks in `phase` depend are committed. Returns `None` unless all unlocks have been sent.

@@ -166,6 +166,16 @@ async fn lock_of_another_client_costs_no_writeback_and_no_store_before_the_first
 }
 
 #[tokio::test(start_paused = true)]
+async fn unlock_commits_an_earlier_writeback_and_starts_no_other() {
+    let (fixture, kernel, [local, _]) = start_with_store(Settings::default(), "old").await;
+    kernel.write_back_page().await;
+    lock_and_unlock(&local).await;
+    assert_eq!(kernel.get_write_back_count(), 0);
+    fixture.fence_local().await;
+    assert_eq!(fixture.read_remote("output").await.unwrap(), STORED_CONTENTS);
+}
+
+#[tokio::test(start_paused = true)]
 async fn round_of_writebacks_releases_the_locks_that_no_later_call_has_used() {
     for is_used_during_round in [false, true] {
         let (fixture, kernel, [local, remote]) = start_with_store(Settings::default(), "old").await;
