@@ -26,7 +26,7 @@ impl MountState {
             Some(caller.use_inode(inode)),
         );
         self.directories.locations.start_splice(caller.caller().id, inode);
-        Ok(self.prepare_creation_reply(caller, attributes).await.attributes)
+        Ok(self.prepare_creation_reply(caller, parent, attributes).await.attributes)
     }
 
     pub async fn create_node(
@@ -44,7 +44,7 @@ impl MountState {
             // Records the kernel's size.
             self.files.caches.get_new_file(attributes.inode);
         }
-        Ok(self.prepare_creation_reply(caller, attributes).await.attributes)
+        Ok(self.prepare_creation_reply(caller, parent, attributes).await.attributes)
     }
 
     pub async fn create_symlink(
@@ -56,7 +56,7 @@ impl MountState {
     ) -> Result<Attributes> {
         let _guard = self.names.pending_creations.start_creation(caller.caller().id);
         let attributes = caller.symlink(parent, name, target, Some(owner)).await?;
-        Ok(self.prepare_creation_reply(caller, attributes).await.attributes)
+        Ok(self.prepare_creation_reply(caller, parent, attributes).await.attributes)
     }
 
     /// Keep the result until [`Self::prepare_creation_reply`] has returned.
@@ -69,8 +69,10 @@ impl MountState {
     pub(super) async fn prepare_creation_reply(
         &self,
         caller: &FileSystem,
+        parent: InodeNumber,
         attributes: Attributes,
     ) -> AttributeReply {
+        self.directories.locations.record_child(parent, attributes.inode);
         let (thread_id, mut reply) = (caller.caller().id, AttributeReply::new(attributes));
         // A retried CREATE can find another thread's file.
         self.wait_for_creator(thread_id, attributes.inode).await;

@@ -128,6 +128,11 @@ impl MountState {
         self.directories.yield_to_dentry_moves(caller.caller().id, [*parent, *new_parent]);
         names.record_cached_name((*parent, name), exchanged);
         names.record_cached_name((*new_parent, new_name), source);
+        if let ResolvedName::File(inode) | ResolvedName::Directory(inode) = source
+            && parent != new_parent
+        {
+            self.directories.locations.record_child(*new_parent, inode);
+        }
         self.directories
             .locations
             .record_rename([(source.get_directory(), to.clone()), (exchanged.get_directory(), from)]);
@@ -154,6 +159,7 @@ impl MountState {
         let link = async {
             Box::pin(self.check_link_source(caller, inode)).await?;
             let attributes = caller.link(inode, parent, name).await?;
+            self.directories.locations.record_child(parent, inode);
             self.names.retained_inodes.retain_if_fifo(caller, &attributes).await;
             Ok(attributes)
         };

@@ -79,7 +79,7 @@ impl MountState {
         };
         self.names.file_names.record_name(reply.0.inode, (parent, name));
         self.names.resolved_names.record_cached_name((parent, name), ResolvedName::File(reply.0.inode));
-        Ok(self.finish_creation(caller, reply).await)
+        Ok(self.finish_creation(caller, parent, reply).await)
     }
 
     /// Runs a TMPFILE.
@@ -93,16 +93,17 @@ impl MountState {
         let _guard = self.start_file_creation(caller, parent);
         let created = caller.create_unnamed(parent, options).await?;
         let reply = self.files.open_created_file(caller, created, flags).await?;
-        Ok(self.finish_creation(caller, reply).await)
+        Ok(self.finish_creation(caller, parent, reply).await)
     }
 
     async fn finish_creation(
         &self,
         caller: &FileSystem,
+        parent: InodeNumber,
         (attributes, mut opened, change): CreateReply,
     ) -> CreationReply {
         self.finish_open(caller, &mut opened);
-        let contents = self.prepare_creation_reply(caller, attributes).await;
+        let contents = self.prepare_creation_reply(caller, parent, attributes).await;
         CreationReply { contents, opened, _change: change }
     }
 }

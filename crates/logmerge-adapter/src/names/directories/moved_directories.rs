@@ -566,6 +566,11 @@ impl DirectoryLocations {
         let _ = receiver.await;
     }
 
+    /// Call it before a reply that gives `inode` a dentry in `parent` without a LOOKUP. That dentry would keep `parent` from being pruned.
+    pub fn record_child(&self, parent: InodeNumber, inode: InodeNumber) {
+        self.0.lock().record_child(parent, inode)
+    }
+
     /// `directories` and the inodes that the kernel may have below them. Each precedes its parent.
     pub fn list_cached_subtrees(&self, directories: &[InodeNumber]) -> Vec<InodeNumber> {
         let (mut inodes, mut visited) = (Vec::new(), HashSet::default());

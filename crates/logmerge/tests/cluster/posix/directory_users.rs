@@ -76,6 +76,35 @@ fn unreferenced_directories_are_pruned_after_their_locks_are_released() {
     });
 }
 
+/// No LOOKUP has found these children.
+#[test]
+fn directory_is_pruned_on_the_mount_that_has_filled_it() {
+    if crate::isolation::is_skipped_before_linux([6, 18]) {
+        return;
+    }
+    run_in_own_process(|| {
+        let cluster = start_cluster("");
+        let get_path = |name: &str| cluster.get_path(format!("mnt/1/{name}"));
+        for name in ["task", "task/subdirectory"] {
+            fs::create_dir(get_path(name)).unwrap();
+        }
+        for name in ["task/created", "linked", "renamed"] {
+            fs::write(get_path(name), "").unwrap();
+        }
+        std::os::unix::fs::symlink("created", get_path("task/symlink")).unwrap();
+        fs::hard_link(get_path("linked"), get_path("task/linked")).unwrap();
+        fs::rename(get_path("renamed"), get_path("task/renamed")).unwrap();
+        let directory = File::open(get_path("task")).unwrap();
+        cluster.run_script(
+            "cd mnt/0; chmod 700 . task task/subdirectory; touch -h task/{created,symlink,linked,renamed}",
+        );
+        let count_uses = || read_metric(&cluster, "mount-1", "client_reported_uses");
+        wait_until(|| count_uses() >= 2);
+        drop(directory);
+        wait_until(|| count_uses() == 1);
+    });
+}
+
 /// A negative dentry keeps its directory from being pruned.
 #[test]
 fn unreferenced_directories_are_dropped_before_they_must_be_reported_by_group() {
