@@ -293,7 +293,7 @@ impl MountState {
                 self.prepare_directory_reply(thread_id, directory_use, (parent, name), revalidation)?
             }
             None => {
-                self.names.listing_policy.record_lookup(caller, parent);
+                self.names.listing_policy.record_lookup(caller, parent, attributes.inode);
                 false
             }
         };

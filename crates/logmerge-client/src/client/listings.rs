@@ -62,6 +62,7 @@ enum Scan {
 impl Operation<'_> {
     /// Logs a batch from a detached listing of `range` as an answer. Returns `false` if `client_id`, which took it, has been fenced.
     fn log_batch(&mut self, range: &KeyRange, batch: &EntryBatch, client_id: Option<ClientId>) -> bool {
+        self.state.predictor.record_listing(parse_item_key(&range.start).inode, batch.items.len());
         let is_current = self.state.session.client_id() == client_id;
         if is_current && self.state.needs_answer_log() {
             let range =

@@ -28,6 +28,8 @@ const LISTED_NAME_THRESHOLD: u32 = 8;
 const PRESENT_NAME_THRESHOLD: u32 = 8;
 /// A client traverses a directory if it uses more names than this for each miss.
 const NAMES_PER_MISS: u32 = 4;
+/// From this many names on, a traversal of a tree counts like one of a single directory. The tree of one task has fewer.
+const TREE_NAME_THRESHOLD: u32 = 128;
 const FILTER_WORD_COUNT: usize = 256;
 
 /// Counts distinct names approximately. A rename alternates between two.
@@ -85,11 +87,25 @@ struct Watch {
     present_name_count: u32,
     /// The last child that needed a load of its inode item, and of its data.
     loaded_inodes: [Option<InodeNumber>; 2],
+    /// The entries in the last batch of a listing, and `used_names.count` at that time.
+    last_batch: (usize, u32),
+    /// Set if fewer than half of the previous batch's names were used. Up to this `used_names.count`, the same is expected of the last.
+    sparse_use_limit: Option<u32>,
     is_listed: bool,
     is_idle: bool,
 }
 
 impl Watch {
+    fn record_batch(&mut self, entry_count: usize) {
+        let total_count = self.used_names.count;
+        let (previous_entry_count, previous_total_count) =
+            std::mem::replace(&mut self.last_batch, (entry_count, total_count));
+        if let use_count @ 1.. = total_count - previous_total_count {
+            let is_sparse = previous_entry_count > 2 * use_count as usize;
+            self.sparse_use_limit = is_sparse.then_some(total_count.saturating_add(use_count + 1));
+        }
+    }
+
     /// The miss sees a use after `name_count` further names.
     fn add_observer(&mut self, miss_number: u64, is_child: bool, name_count: u32) {
         if self.observers.len() == MAX_OBSERVERS {
@@ -107,7 +123,7 @@ pub(super) struct FoundInode {
     inode: InodeNumber,
     pub name: Key,
     pub footprint: Footprint,
-    /// The names of its directory that were used, less `NAMES_PER_MISS` for each that was a miss.
+    /// The names of its directory that were used, less `NAMES_PER_MISS` for each that was a miss. Or those of a large tree.
     pub traversed_name_count: u32,
 }
 
@@ -122,6 +138,8 @@ struct History {
     found_inodes: VecDeque<FoundInode>,
     /// The inodes that this period has missed for a read, and has not changed since.
     missed_inodes: HashMap<InodeNumber, MissContext>,
+    /// The names used in listed directories, since the last listing of a directory whose parent was not listed.
+    tree_name_count: u32,
 }
 
 impl History {
@@ -250,7 +268,11 @@ impl MissHistory {
                 (footprint.change, footprint.changes_name) =
                     (Likelihood::High, miss.has_event(Event::NameChange));
             }
-            if watch.is_listed || watch.used_names.count > 1 {
+            if watch.sparse_use_limit.is_some_and(|limit| watch.used_names.count <= limit) {
+                // The other names of a queue are for other consumers.
+                footprint =
+                    footprint.map(|footprint| Footprint { siblings: None, is_recursive: false, ..footprint });
+            } else if watch.is_listed || watch.used_names.count > 1 {
                 let change = if is_present { Likelihood::Low } else { Likelihood::Medium };
                 let footprint = footprint.get_or_insert(Footprint { change, ..Footprint::default() });
                 let mode = if footprint.change == Likelihood::High { LockMode::Exclusive } else { mode };
@@ -340,8 +362,17 @@ impl MissHistory {
 
     /// Call it for each batch of `entry_count` entries that an operation lists.
     pub fn record_listing(&self, directory: InodeNumber, entry_count: usize) {
+        let parent = self.find_inode(directory).name.parse_fields().map(|fields| fields.inode);
         let history = &mut *self.history.lock();
-        self.watch_inode(&mut history.watches, directory).is_listed = true;
+        let is_listed = |inode| history.watches.get(&inode).is_some_and(|watch| watch.is_listed);
+        if entry_count > 0 && !parent.is_some_and(is_listed) {
+            history.tree_name_count = 0;
+        }
+        let watch = self.watch_inode(&mut history.watches, directory);
+        watch.is_listed = true;
+        if entry_count > 0 {
+            watch.record_batch(entry_count);
+        }
         history.count_events(directory, |footprints, observer, miss| {
             if miss.name.is_some() {
                 return SmallVec::from_slice(&match observer.is_child {
@@ -388,7 +419,12 @@ impl MissHistory {
     ) {
         let history = &mut *self.history.lock();
         let Some(watch) = history.watches.get_mut(&directory) else { return };
+        let previous_use_count = watch.used_names.count;
         watch.used_names.add_name(name);
+        let is_traversed = watch.is_listed && watch.sparse_use_limit.is_none();
+        if is_traversed && watch.used_names.count > previous_use_count {
+            history.tree_name_count = history.tree_name_count.saturating_add(1);
+        }
         if is_change {
             watch.changed_names.add_name(name);
             entry.inspect(|_| watch.changed_entries.add_name(name));
@@ -399,8 +435,11 @@ impl MissHistory {
         let (use_count, change_count, is_listed) =
             (watch.used_names.count, watch.changed_names.count, watch.is_listed);
         let is_walk = !is_listed && entry.is_some_and(|entry| entry.is_directory());
-        let traversed_name_count =
-            if is_walk { 0 } else { use_count.saturating_sub(watch.discounted_name_count) };
+        let traversed_name_count = match history.tree_name_count {
+            _ if is_walk => 0,
+            count @ TREE_NAME_THRESHOLD.. if is_traversed => count,
+            _ => use_count.saturating_sub(watch.discounted_name_count),
+        };
         let (mut footprint, mut resolved_miss_number) = (Footprint::default(), None);
         history.count_events(directory, |footprints, observer, miss| {
             let is_missed_name = miss.name.as_ref() == Some(name);

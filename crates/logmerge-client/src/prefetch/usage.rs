@@ -131,7 +131,9 @@ impl LockUsage {
         *miss_count += 1;
         let is_frequent = *miss_count >= REGION_MISS_THRESHOLD && !self.is_own_group(view, inode.group());
         let is_traversal = found.traversed_name_count >= TRAVERSAL_THRESHOLD;
-        let is_cold = self.cold_grant_count >= COLD_GRANT_THRESHOLD;
+        // The grant of an upgrade has no items either.
+        let is_cold = self.cold_grant_count >= COLD_GRANT_THRESHOLD
+            && !view.locks.held().is_held(&KeyRange::for_attributes(inode), LockMode::Shared);
         let (range, includes_used_inodes) = match found.name.parse_fields().filter(|_| !is_cold) {
             _ if found.traversed_name_count >= LARGE_TRAVERSAL_THRESHOLD => {
                 (KeyRange::for_aligned_inodes(inode, REGION_INODE_COUNT), true)

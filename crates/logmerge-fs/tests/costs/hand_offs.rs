@@ -205,6 +205,51 @@ async fn listing_of_an_empty_busy_directory_takes_one_request() {
     .await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn consumer_of_a_queue_takes_only_its_own_entry() {
+    let harness = &Harness::start(["queue".to_owned()]).await;
+    let (mut revocation_count, consumers) = (0, [4, 5].map(|index| harness.get_mount(index)));
+    for index in 0..60 {
+        harness.get_mount(1 + index % 3).write_file(&format!("queue/{index:02}"), 100).await;
+    }
+    for index in 0..REPETITION_COUNT {
+        let consumer = consumers[index % 2];
+        let paths = consumer.list_directory("queue").await;
+        consumer.remove_entry(&paths[0], false).await;
+        let initial_count = consumer.read_counter("client_revocations");
+        harness.get_mount(1).write_file(&format!("queue/{}", 60 + index), 100).await;
+        if index >= REPETITION_COUNT - CHECKED_COUNT {
+            revocation_count += consumer.read_counter("client_revocations") - initial_count;
+        }
+    }
+    assert_eq!(revocation_count, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn change_of_a_tree_that_others_have_read_takes_few_requests() {
+    const DIRECTORY_COUNT: u64 = 100;
+    let harness = &Harness::start([]).await;
+    let owner = harness.get_mount(0);
+    for (directory, file) in
+        (0..DIRECTORY_COUNT).flat_map(|directory| (0..10).map(move |file| (directory, file)))
+    {
+        owner.create_directories(&format!("node-0/work/{directory}")).await;
+        owner.write_file(&format!("node-0/work/{directory}/{file}"), 100).await;
+    }
+    for index in [1, 2] {
+        harness.get_mount(index).find_files("node-0/work", false).await;
+    }
+    let change_files = async {
+        for directory in owner.list_directory("node-0/work").await {
+            for path in owner.list_directory(&directory).await {
+                owner.set_permissions(&path, 0o600).await;
+            }
+        }
+    };
+    let (request_count, _) = measure_call(owner, change_files).await;
+    assert!(request_count <= DIRECTORY_COUNT / 2, "request_count={request_count}");
+}
+
 /// A revocation is what a silent lister would leave unanswered.
 #[tokio::test(start_paused = true)]
 async fn lister_of_a_busy_directory_keeps_no_lock_that_writers_need() {
