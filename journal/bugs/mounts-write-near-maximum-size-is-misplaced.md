@@ -12,6 +12,7 @@ A tester (a model) showed it with `mounts/write-near-maximum-size-is-misplaced`,
 |---|---|
 | `EINTR`, as at other ambiguous offsets | The retry of a true append is recognized only by this range |
 | Comparing the offset with the kernel's size | A restoration can change that size after the append has read it |
+| Taking it for an append only if the size has been unbounded since the open | A file that another node uses keeps the bug. The watchdog also raises sizes while the mount is stopped, and a missed raise would misplace ordinary appends |
 | A maximum size below the range | The kernel does not know that limit, so the write would still arrive as an append does |
 
 **Cost.** None.
