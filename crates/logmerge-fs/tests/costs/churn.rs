@@ -128,6 +128,25 @@ async fn long_lived_churn_stays_within_its_costs() {
     ]);
 }
 
+/// Each client walks through several directories of each writer in a second.
+#[tokio::test(start_paused = true)]
+async fn removal_of_a_short_lived_directory_revokes_only_its_walkers() {
+    let harness = &start_harness((0..*CLIENT_COUNT).map(|index| format!("node-{index}/work"))).await;
+    let churn = Churn {
+        harness,
+        file_interval: Duration::from_millis(5),
+        name_prefix: "",
+        shared_suffix: "",
+        choose_lifetime_millis: |_| 200..4_000,
+    };
+    let run_directory = async |creator: usize, seed: u64| {
+        churn.run_directory(creator, &format!("node-{creator}/work/{seed:x}"), seed).await
+    };
+    let interval = churn.file_interval * FILE_COUNT as u32;
+    let costs = harness.measure_units("short-lived churn", 40, interval, FILE_COUNT, run_directory).await;
+    costs.assert_at_most(&[("client_revocations", 0.78)]);
+}
+
 /// The shard has no item of these directories, so each rename must find its target absent in the main tree.
 #[tokio::test(start_paused = true)]
 async fn rename_into_a_merged_directory_overlaps_its_lock_request_and_its_read() {

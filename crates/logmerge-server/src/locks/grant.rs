@@ -273,13 +273,18 @@ impl<'a, 'b> GrantBuilder<'a, 'b> {
     fn follow_name(
         &mut self,
         lock: &LockSpec,
-        footprint: Footprint,
+        mut footprint: Footprint,
         directory: InodeNumber,
         entry: Option<EntryValue>,
         mode: LockMode,
     ) {
         // Only a change of a directory's own name or attributes needs them exclusively.
         let is_walk = entry.is_some_and(|entry| entry.is_directory()) && footprint.change < Likelihood::High;
+        // The free names there are those that other clients have walked through. Each removal would revoke all walkers of any.
+        let policy = self.partitions.get_for_range(&lock.required).get_policy(self.stream.client_id);
+        if is_walk && !footprint.is_recursive && policy.is_in_written_directory(&lock.required) {
+            footprint.siblings = None;
+        }
         self.sibling_range = footprint.siblings.map(|_| lock.desired.clone());
         footprint.follow_name(self, directory, &lock.desired, entry, if is_walk { lock.mode } else { mode });
     }

@@ -171,6 +171,11 @@ impl GrantPolicy<'_> {
         })
     }
 
+    /// Whether another client holds the names after `name` exclusively, as the only writer of a directory does.
+    pub fn is_in_written_directory(&self, name: &KeyRange) -> bool {
+        self.holders.has_conflict(self.client_id, &KeyRange::for_key(name.end.clone()), LockMode::Shared)
+    }
+
     /// Whether at least `user_count` other clients hold the attributes of `directory`.
     pub fn has_users(&self, directory: InodeNumber, user_count: usize) -> bool {
         self.holders.iter_overlapping(&KeyRange::for_attributes(directory)).any(|(_, holders)| {
