@@ -49,7 +49,7 @@ We found no removal that is always right. There are 1.3 notifications for each f
 | **Keep `/proc/TID/stack` open for 61 threads, and read it with one `pread`** | One system call instead of four |
 | **Keep each thread's TTL timer armed** | One system call for each lease renewal instead of four for each TTL. It had been rejected because it signals idle threads, but each gets one signal and no more |
 | **No `poll` outside a burst** | One system call less. A second thread now resumes after 72 queued requests instead of 8 |
-| Those three, and a `Key::cmp` that is inlined without LTO | 77.9 to 68.5 µs for each request, in one run without LTO. The runtime's threads fell by 9% too, so a release build gains less; the profile says about 7%. They were not measured apart |
+| Those three, and a `Key::cmp` that is inlined without LTO | 77.9 to 68.5, 77.4 to 71.9 and 90.5 to 85.5 µs for each request, in three runs without LTO. The runtime's threads fell by 2 to 9% too, so a release build gains less. They were not measured apart |
 | `/proc/TID/syscall` instead of the stack | Not built. overlayfs reads a lower directory's times within `openat` and `renameat`, and a preempted caller shows only `running` |
 | Huge pages for the 44 MB of code (confirmed in `smaps`); mimalloc's options for them | 59.3 and 60.1 µs, against 59.0. The guess that TLB misses dominate was not confirmed |
 | One FUSE thread instead of four | 50.8 against 51.7 µs |
@@ -87,9 +87,12 @@ The variants also had a rule that a wait for another node does not end polling, 
 The last row needs a guard against starvation, which a follower has. So **a follower now keeps `SCHED_IDLE` while it is unpinned**. That was measured only on six mounts of the shared machine, in two runs each:
 `churn` rose from 1,040 and 1,190 files/s to 1,260 and 1,280, and the FUSE threads' time fell from 1,740 and 1,710 µs to 1,400 and 1,340. Polling throughout such a burst gained nothing more.
 
+With four busy loops on the four cores of one mount and its caller, six alternating runs gave 220 to 1,630 `private` files/s before and 200 to 1,140 after. The longest `create` took 21 and 35 ms.
+That noise would hide a loss of less than 2x.
+
 ## What stands in the way
 
-**The target is missed**: these changes take about a tenth from the FUSE threads at saturation, and nothing from the caller.
+**The target is missed**: these changes take 6 to 12% from the FUSE threads at saturation, and nothing from the caller.
 
 | Obstacle | Measurement |
 |---|---|
