@@ -14,7 +14,6 @@ The guess had been commits. But a task of 60 to 100 calls forced only 0.6 of the
 
 | Excess | Cause | Now | Gain |
 |---|---|---|---|
-| A GETATTR for each ancestor, in each walk | A walker locked a directory's time only if it was 4 s old | It must be as old as the last 32 walks took. Each attempt doubles that number, up to 4 s of walks | FUSE requests: Nextflow 286 → 236, Snakemake 355 → 245, demultiplexing 186 → 175 |
 | A request for each subdirectory that a walker used next | A guessed exclusive transfer of a directory took their names from all walkers | Recently used subdirectories stay shared, and up to eight come with their parent | With the next two: Snakemake 10.0 → 8.3 lock requests |
 | Two requests for `stat` and then `utime` or `unlink` | Names of one shape are read in one stage and changed in another | The outcome of the last such miss in the same directory decides | 58 → 31 second requests before `utime`, in runs with 150 and 200 such files |
 | A request for the time in `opendir` | Names moved without it | It moves if a listing is expected | Nextflow 6.1 → 5.3 lock requests; simulated `pipeline` 9.1 → 8.4 |
@@ -23,9 +22,6 @@ The guess had been commits. But a task of 60 to 100 calls forced only 0.6 of the
 | A commit and a path update for each remote rename or `chown` of a directory | The mount that had filled it could not prune it, since it knew only the children of lookups | It records created, linked and renamed ones too | Publication: 0.45 → 0 updates, 0.85 → 0.76 commits |
 | A request for each file in `chown -R` | An upgrade's grant has no items, so it counted as a cold read, which spares the inodes that others have used. And only one directory could be large | Upgrades do not count, and 128 names of a listed tree count as large | Below |
 | `rm -r` took 3 requests instead of 1, now and then | Below | | |
-
-The first gain lasts only while a directory is younger than 4 s. So it shows in short runs and in short-lived trees, and not for the old ancestors of a long job.
-It has a cost: a cached time is an answer in a [replay](replay.md#directory-times-are-answers), and a silent walker delays the directory's next writer. Both now start earlier after a change, for at most about seven attempts.
 
 ### Trees that two other mounts have read
 
@@ -47,11 +43,26 @@ older than its timeout of 50 ms, and granted the request without the offers. The
 
 That moved the phases of a cost test across the end of a period, and showed another wrong guess: a client that had created many names in a directory expected to change every inode that it looked up there. Creations no longer count.
 
+## What failed
+
+**Locking a directory's time sooner** (d2615353, reverted). A walker takes that lock, and so gets a TTL, only when the directory has been unchanged for 4 s. The change required only the time that its last 32 walks took, and doubled that number
+after each attempt. FUSE requests fell from 286 to 236 for Nextflow, from 355 to 245 for Snakemake, and from 186 to 175 for demultiplexing. That was the largest gain here, but it lasts only while a directory is younger than 4 s, so it favors short runs on new trees.
+A cached time is an answer in a [replay](replay.md#directory-times-are-answers), so [a fence then dropped changes](bugs/fences-walk-locks-time-of-active-directory.md) below directories that were still being changed.
+
+**No writer query before a listing.** `opendir` reads the time, and a query can only save commits that the listing forces next. Simulated `stat` and listing of a directory with 19 writers:
+
+| Each writer's pause between files, ms | 3 | 20 | 200 |
+|---|---|---|---|
+| With the query: ms; commits for 8 listings | 29; 152 | 44; 304 | 40; 72 |
+| Without | 40; 285 | 28 to 40; 228 | 36; 69 |
+
+Fast writers then commit twice, so it was not kept.
+
 ## What stands in the way
 
 | Cost | Measurement | Why it stays |
 |---|---|---|
-| A GETATTR in each walk through a directory that other nodes are changing | 2 or 3 for each path of the demultiplexing mix | Linux has one TTL for a directory's mode and its times. `inval_mask` can separate them, but no notification or directory operation sets the bits of both times and not that of the mode |
+| A GETATTR in each walk through a directory that other nodes are changing | 32 to 41% of all requests in trees younger than 4 s, and after that 2 or 3 for each path of the demultiplexing mix | Linux has one TTL for a directory's mode and its times. `inval_mask` can separate them, but no notification or directory operation sets the bits of both times and not that of the mode |
 | Eight requests to open, `fstat`, read and close a small file, four of them GETATTR | A fifth to a quarter of all requests | A TTL needs a [grace period](../docs/internals/kernel-caches.md#repeated-reads) at the next release |
 | A request for each new name in a directory with several writers | 5 of the 10 requests of a demultiplexing task | Nobody can know the name before its lookup |
 | A listing of a directory that others are changing | 16 ms and two commits in the queue, against 1.4 ms in MooseFS | What a node has seen must be durable (P6), so each writer needs a record or a commit. MooseFS syncs no metadata |

@@ -81,43 +81,24 @@ fn calls_at_depth_five_stay_within_their_request_budgets() {
     });
 }
 
-/// With this `commit_interval`, no directory becomes old during the test.
 #[test]
 fn walks_lock_the_time_of_an_idle_directory_and_not_of_a_changing_one() {
-    const ROUND_COUNT: u64 = 200;
-    const ROUND_WALK_COUNT: u64 = 20;
     run_in_own_process(|| {
-        let cluster = start_cluster("--set commit_interval=10min");
-        cluster.run_script("mkdir -p mnt/2/{idle,committed/child,uncommitted/child}; touch mnt/2/idle/file");
-        let count_requests = || read_metric(&cluster, "mount-1", "fuse_requests_total");
-        let walk_path = |path: &str, walk_count| {
-            (0..walk_count).for_each(|_| assert!(!cluster.get_path(format!("mnt/1/{path}/absent")).exists()))
-        };
-        wait_until(|| {
-            let first_count = count_requests();
-            walk_path("idle", CALL_COUNT);
-            count_requests() - first_count < CALL_COUNT * 3 / 2
-        });
-
-        for name in ["committed", "uncommitted"] {
-            let directory = cluster.get_path(format!("mnt/2/{name}"));
-            let count_revocations = || read_metric(&cluster, "mount-2", "client_revocations_total");
-            let (first_request_count, first_revocation_count) = (count_requests(), count_revocations());
-            for round in 0..ROUND_COUNT {
-                let file = File::create(directory.join(round.to_string())).unwrap();
-                if name == "committed" {
-                    file.sync_all().unwrap();
-                }
-                walk_path(&format!("{name}/child"), ROUND_WALK_COUNT);
+        let cluster = start_cluster("--set commit_interval=500ms");
+        cluster.run_script("mkdir -p mnt/0/{idle,changing}");
+        let count_walk_requests = |name: &str| {
+            let first_count = read_metric(&cluster, "mount-1", "fuse_requests_total");
+            for _ in 0..CALL_COUNT {
+                assert!(!cluster.get_path(format!("mnt/1/{name}/absent")).exists());
             }
-            let (request_count, revocation_count) =
-                (count_requests() - first_request_count, count_revocations() - first_revocation_count);
-            // The first walk revokes two names, and each window has twice the walks of the previous one.
-            assert!(
-                request_count >= ROUND_COUNT * ROUND_WALK_COUNT * 3 / 2 && revocation_count <= 20,
-                "name={name}, request_count={request_count}, revocation_count={revocation_count}"
-            );
-        }
+            read_metric(&cluster, "mount-1", "fuse_requests_total") - first_count
+        };
+        wait_until(|| count_walk_requests("idle") < CALL_COUNT * 3 / 2);
+
+        let change_time = Instant::now();
+        cluster.run_script("touch mnt/0/changing/file; sync mnt/0/changing");
+        let counts = [0; 2].map(|_| count_walk_requests("changing"));
+        assert!(counts[1] >= 2 * CALL_COUNT || change_time.elapsed().as_secs() >= 1, "counts={counts:?}");
     });
 }
 
