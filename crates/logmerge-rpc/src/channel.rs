@@ -5,10 +5,13 @@
 
 use std::io;
 use std::marker::PhantomData;
+use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::task::Poll;
 use std::time::Duration;
 
+use futures::task::AtomicWaker;
 use logmerge_format::Versioned;
 use logmerge_runtime::{ClusterVersion, Counter, Environment};
 use parking_lot::{Mutex, MutexGuard};
@@ -29,6 +32,8 @@ pub(crate) const MAX_QUEUED_BYTES: usize = MAX_FRAME_BYTES;
 pub(crate) const BACKPRESSURE_BYTES: usize = 512 << 10;
 /// The two halves of a TLS stream share a mutex, so the length of one write bounds the delay of a read.
 const WRITE_CHUNK_BYTES: usize = 128 << 10;
+/// A larger batch is written by the writer's own task, so that several connections encrypt in parallel.
+const MAX_INLINE_BATCH_BYTES: usize = 64 << 10;
 
 struct ChannelState {
     peer_address: String,
@@ -45,7 +50,9 @@ struct ChannelState {
     /// Keeps senders with backpressure in FIFO order.
     backpressure_order: tokio::sync::Mutex<()>,
     sending_stopped: CancellationToken,
-    receiving_stopped: CancellationToken,
+    is_receiving_stopped: AtomicBool,
+    /// Woken when `is_receiving_stopped` is set.
+    receiver_waker: AtomicWaker,
     /// Writes of a whole chunk. Socket buffers are finite, so this stops rising if the peer stops reading.
     written_chunk_count: AtomicU64,
 }
@@ -74,7 +81,8 @@ impl ChannelState {
 
     fn close(&self, error: RpcError) -> RpcError {
         let error = self.stop_sending(error);
-        self.receiving_stopped.cancel();
+        self.is_receiving_stopped.store(true, Ordering::Release);
+        self.receiver_waker.wake();
         error
     }
 }
@@ -105,7 +113,8 @@ pub(crate) fn create_channel<Tx, Rx>(
         capacity_available: Notify::new(),
         backpressure_order: tokio::sync::Mutex::default(),
         sending_stopped: CancellationToken::new(),
-        receiving_stopped: CancellationToken::new(),
+        is_receiving_stopped: AtomicBool::new(false),
+        receiver_waker: AtomicWaker::new(),
         written_chunk_count: AtomicU64::new(0),
     });
     let metrics = &environment.metrics;
@@ -178,6 +187,9 @@ impl QueueWriter {
     async fn write_batch(&mut self, batch: &[u8]) -> io::Result<()> {
         if batch.len() >= BACKPRESSURE_BYTES {
             self.state.capacity_available.notify_waiters();
+        }
+        if batch.len() > MAX_INLINE_BATCH_BYTES {
+            logmerge_runtime::leave_inline_poll().await;
         }
         self.sent_bytes.inc_by(batch.len() as u64);
         self.batch_count.inc();
@@ -315,20 +327,27 @@ impl<T: DeserializeOwned> Receiver<T> {
     /// Calls `report_progress` while a message has partly arrived. Cancel-safe.
     pub async fn receive_with_progress(&mut self, report_progress: impl FnMut()) -> Result<T, RpcError> {
         let read_count = self.decoder.get_read_count();
-        let message = self.decoder.read_message_with_progress(&mut self.stream, report_progress);
-        let result = self.state.receiving_stopped.run_until_cancelled(message).await;
+        let result = {
+            let mut message =
+                pin!(self.decoder.read_message_with_progress(&mut self.stream, report_progress));
+            std::future::poll_fn(|context| {
+                self.state.receiver_waker.register(context.waker());
+                if self.state.is_receiving_stopped.load(Ordering::Acquire) {
+                    return Poll::Ready(Err(create_closed_error()));
+                }
+                message.as_mut().poll(context)
+            })
+            .await
+        };
         if self.decoder.get_read_count() != read_count {
             self.batch_count.inc();
         }
-        result
-            .unwrap_or_else(|| Err(create_closed_error()))
-            .and_then(|message| self.state.accept_message(message))
-            .map_err(|error| self.state.close(error))
+        result.and_then(|message| self.state.accept_message(message)).map_err(|error| self.state.close(error))
     }
 
     /// Returns a message that is already buffered, if there is one.
     pub fn try_receive(&mut self) -> Result<Option<T>, RpcError> {
-        let is_stopped = self.state.receiving_stopped.is_cancelled();
+        let is_stopped = self.state.is_receiving_stopped.load(Ordering::Acquire);
         let result = if is_stopped { Err(create_closed_error()) } else { self.decoder.decode_message() };
         result
             .and_then(|message| message.map(|message| self.state.accept_message(message)).transpose())

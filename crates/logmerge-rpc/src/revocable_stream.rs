@@ -4,7 +4,7 @@ use std::io;
 use std::pin::Pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, Waker};
 
 use futures::FutureExt;
 use logmerge_runtime::ByteStream;
@@ -48,7 +48,7 @@ impl Revocation {
     pub fn wrap_stream<S>(&self, stream: S) -> RevocableStream<S> {
         // With a child token, the streams share no lock.
         let revoked = Box::pin(self.token.child_token().cancelled_owned());
-        RevocableStream { stream, revocation: self.clone(), revoked }
+        RevocableStream { stream, revocation: self.clone(), revoked, registered_waker: None }
     }
 }
 
@@ -57,6 +57,8 @@ pub(crate) struct RevocableStream<S> {
     stream: S,
     revocation: Revocation,
     revoked: Pin<Box<WaitForCancellationFutureOwned>>,
+    /// The waker that `revoked` has. Polling that again would take two locks for each message.
+    registered_waker: Option<Waker>,
 }
 
 fn create_revocation_error() -> io::Error {
@@ -91,7 +93,12 @@ impl<S: AsyncRead + Unpin> AsyncRead for RevocableStream<S> {
         buffer: &mut ReadBuf,
     ) -> Poll<io::Result<()>> {
         match self.get_stream()?.poll_read(context, buffer) {
-            Poll::Pending => self.revoked.poll_unpin(context).map(|()| Err(create_revocation_error())),
+            Poll::Pending
+                if !self.registered_waker.as_ref().is_some_and(|waker| waker.will_wake(context.waker())) =>
+            {
+                self.registered_waker = Some(context.waker().clone());
+                self.revoked.poll_unpin(context).map(|()| Err(create_revocation_error()))
+            }
             result => result,
         }
     }

@@ -56,9 +56,13 @@ impl Incoming {
         };
         let mut replies = FuturesUnordered::new();
         let error = loop {
+            let mut has_received = true;
             let result = tokio::select! {
                 biased;
-                Some(result) = replies.next() => result,
+                Some(result) = replies.next() => {
+                    has_received = false;
+                    result
+                }
                 received = receiver.receive_with_progress(&mut report_progress), if replies.len() < max_concurrency => match received {
                     Ok(Envelope::Ping) => sender.send(&Envelope::Ping),
                     Ok(Envelope::PaddedPing { needs_padded_answer, .. }) => {
@@ -78,6 +82,9 @@ impl Incoming {
             };
             if let Err(error) = result {
                 break error;
+            }
+            if has_received {
+                logmerge_runtime::leave_inline_poll().await;
             }
         };
         error.log_connection_end();

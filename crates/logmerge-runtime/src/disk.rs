@@ -56,7 +56,8 @@ pub fn replace_file(disk: &dyn Disk, name: &str, contents: &[u8]) -> io::Result<
 pub async fn run_blocking<T: Send + 'static>(disk: &dyn Disk, job: impl FnOnce() -> T + Send + 'static) -> T {
     let (sender, receiver) = tokio::sync::oneshot::channel();
     disk.spawn_blocking(Box::new(move || {
-        let _ = sender.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job)));
+        let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(job));
+        crate::poll_woken_futures(|| drop(sender.send(result)));
     }));
     match receiver.await {
         Ok(result) => result.unwrap_or_else(|panic| std::panic::resume_unwind(panic)),

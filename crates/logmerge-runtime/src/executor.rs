@@ -53,6 +53,24 @@ impl Executor {
         }
     }
 
+    /// Runs `future`, and after each poll writes the small messages that the poll has queued.
+    pub fn with_inline_writes<F: Future>(self, future: F) -> impl Future<Output = F::Output> {
+        let mut future = Box::pin(future);
+        std::future::poll_fn(move |context| match self {
+            Self::System => crate::poll_woken_futures(|| future.as_mut().poll(context)),
+            Self::Simulated => future.as_mut().poll(context),
+        })
+    }
+
+    /// Runs `future`, which a blocking job that wakes it may poll on its own thread. It must call [`crate::leave_inline_poll`]
+    /// before it takes on new work.
+    pub async fn run_pollable(self, future: impl Future<Output = ()> + Send + 'static) {
+        match self {
+            Self::System => crate::inline_poll::make_pollable(future).await,
+            Self::Simulated => future.await,
+        }
+    }
+
     /// The timer belongs to the current runtime.
     pub fn create_timer(self) -> io::Result<PreciseTimer> {
         let create_descriptor = || {

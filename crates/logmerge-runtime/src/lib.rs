@@ -27,7 +27,7 @@ pub use config::*;
 pub use disk::*;
 pub use environment::*;
 pub use executor::*;
-pub use inline_poll::{poll_woken_futures, spawn_pollable, spawn_when_woken};
+pub use inline_poll::{leave_inline_poll, poll_woken_futures, spawn_pollable, spawn_when_woken};
 pub use lock_timeouts::*;
 pub use metrics::*;
 pub use panics::abort_on_uncaught_panics;

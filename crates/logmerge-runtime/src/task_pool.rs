@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 use async_task::{Builder, Runnable, Task};
 use tokio::runtime::{EnterGuard, Handle};
 
-use crate::{Executor, TaskThread};
+use crate::{Executor, TaskThread, poll_woken_futures};
 
 /// Several times what it takes to wake another thread, and far below a round trip between machines.
 const MAX_HOME_BACKLOG: Duration = Duration::from_micros(500);
@@ -76,7 +76,7 @@ impl Threads {
     fn poll_task(self: Arc<Self>, runnable: Runnable<PollNanos>) -> Arc<Self> {
         let (poll_nanos, start_time) = (runnable.metadata().clone(), Instant::now());
         CURRENT_POOL.set(Some(self));
-        runnable.run();
+        poll_woken_futures(|| runnable.run());
         poll_nanos.store((start_time.elapsed().as_nanos() as u64).max(poll_nanos.load(Relaxed) / 2), Relaxed);
         CURRENT_POOL.take().expect("polls are not nested")
     }

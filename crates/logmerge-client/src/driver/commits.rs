@@ -179,10 +179,13 @@ pub(crate) async fn run_commits(shared: Arc<Shared>) {
         unsealed_segments: Vec::new(),
         drain_limit: DrainLimit::default(),
     };
-    loop {
-        let transaction = wait_for_transaction(&shared).await;
-        Box::pin(committer.commit_transactions(transaction)).await;
-    }
+    let commit_transactions = async {
+        loop {
+            let transaction = wait_for_transaction(&shared).await;
+            Box::pin(committer.commit_transactions(transaction)).await;
+        }
+    };
+    shared.transport.environment().executor.with_inline_writes(commit_transactions).await
 }
 
 /// Freezes the open transaction when its commit is requested or its timer expires.

@@ -26,6 +26,7 @@ impl Supervisor {
 
     pub fn spawn_task(&mut self, task_name: &'static str, task: impl Future<Output = ()> + Send + 'static) {
         let (shared, failure) = (self.shared.clone(), self.failure.clone());
+        let task = shared.transport.environment().executor.with_inline_writes(task);
         self.tasks.spawn(async move {
             let result = tokio::select! {
                 biased;

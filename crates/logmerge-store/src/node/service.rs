@@ -27,7 +27,10 @@ pub(super) async fn serve_connections(state: Arc<NodeState>, listener: &mut List
         while connections.try_join_next().is_some() {}
         let (state, pool) = (state.clone(), pool.clone());
         connections.spawn(async move {
-            incoming.serve_in_pool(&pool, |incoming| serve_connection(state, incoming)).await
+            let executor = state.environment.executor;
+            incoming
+                .serve_in_pool(&pool, |incoming| executor.run_pollable(serve_connection(state, incoming)))
+                .await
         });
     }
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use logmerge_format::BlockId;
-use logmerge_runtime::HashMap;
+use logmerge_runtime::{HashMap, poll_woken_futures};
 use tokio::sync::oneshot;
 
 use super::BlockStorage;
@@ -18,9 +18,11 @@ const BATCH_BYTES: u64 = 4 << 20;
 const MIXED_BATCH_BYTES: u64 = 1 << 20;
 const SMALL_REQUEST_BYTES: u64 = 128 << 10;
 
+type ResultSender = oneshot::Sender<Result<(), RequestError>>;
+
 struct WriteRequest {
     blocks: Vec<Block>,
-    result_sender: oneshot::Sender<Result<(), RequestError>>,
+    result_sender: ResultSender,
 }
 
 fn sum_footprints(blocks: &[Block]) -> u64 {
@@ -93,21 +95,26 @@ impl BlockStorage {
     }
 
     fn drain_write_queue(&self) {
-        loop {
-            let mut batch = Vec::new();
-            {
-                let mut queues = self.write_queue.lock();
-                queues.batch_number += 1;
-                queues.small.drain_into(&mut batch, BATCH_BYTES);
-                let limit_bytes = if batch.is_empty() { BATCH_BYTES } else { MIXED_BATCH_BYTES };
-                queues.large.drain_into(&mut batch, limit_bytes);
-                if batch.is_empty() {
-                    queues.is_job_running = false;
-                    return;
-                }
-            }
-            self.write_batch(batch);
+        let mut batch = self.take_batch();
+        while !batch.is_empty() {
+            let (result_senders, result) = self.write_batch(batch);
+            let send_results =
+                || result_senders.into_iter().for_each(|sender| drop(sender.send(result.clone())));
+            batch = self.take_batch();
+            // A new write then starts another job, so this thread can send the responses without delaying the disk.
+            if batch.is_empty() { poll_woken_futures(send_results) } else { send_results() }
         }
+    }
+
+    /// An empty batch ends the job.
+    fn take_batch(&self) -> Vec<WriteRequest> {
+        let (mut batch, mut queues) = (Vec::new(), self.write_queue.lock());
+        queues.batch_number += 1;
+        queues.small.drain_into(&mut batch, BATCH_BYTES);
+        let limit_bytes = if batch.is_empty() { BATCH_BYTES } else { MIXED_BATCH_BYTES };
+        queues.large.drain_into(&mut batch, limit_bytes);
+        queues.is_job_running = !batch.is_empty();
+        batch
     }
 
     /// Returns those `blocks` that have no intact copy here. Fails if an id is stored, or is in `batch_checksums`, with
@@ -135,7 +142,8 @@ impl BlockStorage {
         Ok(new_blocks)
     }
 
-    fn write_batch(&self, batch: Vec<WriteRequest>) {
+    /// Returns the requests that have waited for the append, and its result.
+    fn write_batch(&self, batch: Vec<WriteRequest>) -> (Vec<ResultSender>, Result<(), RequestError>) {
         let mut new_blocks = Vec::new();
         let mut result_senders = Vec::with_capacity(batch.len());
         let mut used_bytes = self.get_used_bytes();
@@ -171,9 +179,7 @@ impl BlockStorage {
         if let Err(error) = &result {
             self.record_write_error(error.clone());
         }
-        for result_sender in result_senders {
-            let _ = result_sender.send(result.clone());
-        }
+        (result_senders, result)
     }
 
     fn append_new_blocks(&self, mut blocks: &[Block]) -> Result<(), RequestError> {
