@@ -107,6 +107,10 @@ pub struct TaskThread {
 }
 
 impl TaskThread {
+    pub(crate) fn for_current_runtime() -> Self {
+        Self { handle: Handle::current(), runtime: None }
+    }
+
     pub fn handle(&self) -> &Handle {
         &self.handle
     }

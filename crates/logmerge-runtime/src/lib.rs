@@ -33,7 +33,9 @@ pub use metrics::*;
 pub use panics::abort_on_uncaught_panics;
 pub use settings::*;
 pub use system_disk::*;
-pub use task_pool::TaskPool;
+pub use task_pool::{
+    TaskPool, expect_long_polls, leave_home_thread, run_with_overflow, set_overflow_runtime,
+};
 
 /// A hash map whose iteration order is the same in every run.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;
