@@ -187,7 +187,6 @@ impl QueueWriter {
     async fn write_batch(&mut self, batch: &[u8]) -> io::Result<()> {
         if batch.len() >= BACKPRESSURE_BYTES {
             self.state.capacity_available.notify_waiters();
-            logmerge_runtime::expect_long_polls();
         }
         if batch.len() > MAX_INLINE_BATCH_BYTES {
             logmerge_runtime::leave_inline_poll().await;

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use logmerge_runtime::{HashMap, expect_long_polls, run_with_overflow};
+use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
@@ -26,8 +26,6 @@ use crate::{Backoff, Receiver, RpcError, Sender, Service, Transport};
 const PROBE_INTERVALS_PER_LEASE: u32 = 20;
 /// Half a lease.
 const DEFAULT_MAX_SILENT_INTERVALS: u32 = PROBE_INTERVALS_PER_LEASE / 2;
-/// A response that takes this many reads, of up to 16 KiB each, is bulk data.
-const BULK_READ_COUNT: u64 = 8;
 
 type ConnectionTask = Arc<OnceLock<AbortOnDropHandle<()>>>;
 
@@ -144,9 +142,8 @@ impl<Request: Serialize + 'static, Response: DeserializeOwned + Send + 'static> 
         if let PeerState::Connected(connection) = &*self.peer.state.borrow() {
             return Ok(connection.clone());
         }
-        self.task.get_or_init(|| {
-            AbortOnDropHandle::new(tokio::spawn(run_with_overflow(self.peer.clone().maintain_connection())))
-        });
+        self.task
+            .get_or_init(|| AbortOnDropHandle::new(tokio::spawn(self.peer.clone().maintain_connection())));
         let mut state_changes = self.peer.state.subscribe();
         loop {
             match &*state_changes.borrow_and_update() {
@@ -366,7 +363,6 @@ impl<Response: DeserializeOwned> Peer<Response> {
         let mut is_probing = false;
         let mut activity_count = 0;
         let mut silent_intervals = 0;
-        let mut response_activity_count = 0;
         loop {
             tokio::select! {
                 biased;
@@ -375,10 +371,6 @@ impl<Response: DeserializeOwned> Peer<Response> {
                         Ok(Envelope::Ping | Envelope::PaddedPing { .. }) => {}
                         Ok(Envelope::Call { request_id, body }) => {
                             *has_answered = true;
-                            let previous_count = std::mem::replace(&mut response_activity_count, receiver.get_activity_count());
-                            if response_activity_count - previous_count >= BULK_READ_COUNT {
-                                expect_long_polls();
-                            }
                             let waiter = connection.waiters.lock().remove(&request_id);
                             if let Some(waiter) = waiter {
                                 let _ = waiter.send(Ok(body));

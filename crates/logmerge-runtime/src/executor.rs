@@ -107,10 +107,6 @@ pub struct TaskThread {
 }
 
 impl TaskThread {
-    pub(crate) fn for_current_runtime() -> Self {
-        Self { handle: Handle::current(), runtime: None }
-    }
-
     pub fn handle(&self) -> &Handle {
         &self.handle
     }

@@ -33,9 +33,7 @@ pub use metrics::*;
 pub use panics::abort_on_uncaught_panics;
 pub use settings::*;
 pub use system_disk::*;
-pub use task_pool::{
-    TaskPool, expect_long_polls, leave_home_thread, run_with_overflow, set_overflow_runtime,
-};
+pub use task_pool::TaskPool;
 
 /// A hash map whose iteration order is the same in every run.
 pub type HashMap<K, V> = std::collections::HashMap<K, V, foldhash::fast::FixedState>;

@@ -8,20 +8,15 @@
 //! - Otherwise it **overflows** to the runtime that started the pool, as do the tasks that it wakes there.
 //!
 //! So a burst or a bulk transfer uses every thread of that runtime. See `journal/task-pools.md`.
-//!
-//! A mount has the reverse arrangement. Its main runtime has one thread, which is the home thread, and only the futures of
-//! [`run_with_overflow`] use a second runtime. See `journal/runtime-threads.md`.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, OnceLock};
-use std::task::Poll;
 use std::time::{Duration, Instant};
 
 use async_task::{Builder, Runnable, Task};
-use parking_lot::Mutex;
 use tokio::runtime::{EnterGuard, Handle};
 
 use crate::{Executor, TaskThread, poll_woken_futures};
@@ -29,18 +24,10 @@ use crate::{Executor, TaskThread, poll_woken_futures};
 /// Several times what it takes to wake another thread, and far below a round trip between machines.
 const MAX_HOME_BACKLOG: Duration = Duration::from_micros(500);
 
-/// The next three polls then overflow.
-const LONG_POLL_DURATION: Duration = MAX_HOME_BACKLOG.saturating_mul(8);
-
 thread_local! {
     /// Set while a pool's task is being polled.
     static CURRENT_POOL: RefCell<Option<Arc<Threads>>> = const { RefCell::new(None) };
-    /// Set by [`expect_long_polls`] until the end of the poll.
-    static IS_LEAVING_HOME: Cell<bool> = const { Cell::new(false) };
 }
-
-/// The pool whose home thread is the process's main runtime.
-static MAIN_POOL: OnceLock<Arc<Threads>> = OnceLock::new();
 
 struct Threads {
     home: TaskThread,
@@ -76,7 +63,6 @@ impl Threads {
         };
         let threads = self.clone();
         if !self.is_current_thread_overflowing()
-            && !IS_LEAVING_HOME.get()
             && self.home_backlog_nanos.try_update(Relaxed, Relaxed, add_task).is_ok()
         {
             self.home.handle().spawn(async move {
@@ -91,11 +77,7 @@ impl Threads {
         let (poll_nanos, start_time) = (runnable.metadata().clone(), Instant::now());
         CURRENT_POOL.set(Some(self));
         poll_woken_futures(|| runnable.run());
-        let min_duration = if IS_LEAVING_HOME.take() { LONG_POLL_DURATION } else { Duration::ZERO };
-        poll_nanos.store(
-            (start_time.elapsed().max(min_duration).as_nanos() as u64).max(poll_nanos.load(Relaxed) / 2),
-            Relaxed,
-        );
+        poll_nanos.store((start_time.elapsed().as_nanos() as u64).max(poll_nanos.load(Relaxed) / 2), Relaxed);
         CURRENT_POOL.take().expect("polls are not nested")
     }
 }
@@ -129,50 +111,6 @@ impl TaskPool {
             None => std::future::pending().await,
         }
     }
-}
-
-/// Makes the current runtime the home thread of [`run_with_overflow`]. Call it once in a process.
-pub fn set_overflow_runtime(overflow: Handle) {
-    let threads =
-        Threads { home: TaskThread::for_current_runtime(), overflow, home_backlog_nanos: AtomicU64::new(0) };
-    assert!(MAIN_POOL.set(Arc::new(threads)).is_ok(), "the overflow runtime is already set");
-}
-
-/// Runs `future`, which may handle bulk data, as a pool's task if the current runtime is one of [`set_overflow_runtime`].
-/// Dropping the result waits for a running poll, so `future` has no effect afterward.
-pub async fn run_with_overflow<T: Send + 'static>(future: impl Future<Output = T> + Send + 'static) -> T {
-    let mut future = Box::pin(future);
-    let is_current = |threads: &&Arc<Threads>| {
-        [threads.home.handle().id(), threads.overflow.id()].contains(&Handle::current().id())
-    };
-    let Some(threads) = MAIN_POOL.get().filter(is_current) else { return future.as_mut().await };
-    let slot = Arc::new(Mutex::new(Some(future)));
-    let _drop_guard = scopeguard::guard(slot.clone(), |slot| drop(slot.lock().take()));
-    let poll_slot = std::future::poll_fn(move |context| {
-        slot.lock().as_mut().map_or(Poll::Pending, |future| future.as_mut().poll(context))
-    });
-    TaskPool(Some(threads.clone())).run_task(poll_slot).await
-}
-
-/// Makes the next polls of a pool's task overflow, even if each is short. Call it for bulk data, which also gives work to tasks
-/// outside the pool.
-pub fn expect_long_polls() {
-    IS_LEAVING_HOME.set(CURRENT_POOL.with_borrow(Option::is_some));
-}
-
-/// Makes a pool's task continue on an overflow thread. Call it before a long computation, which its recent polls do not predict.
-pub async fn leave_home_thread() {
-    std::future::poll_fn(|context| {
-        if CURRENT_POOL
-            .with_borrow(|pool| pool.as_ref().is_none_or(|pool| pool.is_current_thread_overflowing()))
-        {
-            return Poll::Ready(());
-        }
-        expect_long_polls();
-        context.waker().wake_by_ref();
-        Poll::Pending
-    })
-    .await
 }
 
 /// Spawns `future` in the pool of the calling task, if it has one, and otherwise on the current runtime.
@@ -227,29 +165,6 @@ mod tests {
             tasks.spawn(async move { pool.run_task(meet_others).await });
         }
         tasks.join_all().await;
-    }
-
-    #[test]
-    fn future_with_overflow_leaves_the_main_runtime_and_ends_before_its_abort_returns() {
-        let [home, overflow] = ["home", "overflow"].map(|name| Executor::System.start_thread(name).unwrap());
-        let overflow_handle = overflow.handle().clone();
-        let run_test = async {
-            set_overflow_runtime(overflow_handle);
-            let ((start_sender, start), (end_sender, mut end)) = (oneshot::channel(), oneshot::channel());
-            let task = tokio::spawn(run_with_overflow(async {
-                let was_at_home = is_at_home();
-                leave_home_thread().await;
-                start_sender.send((was_at_home, is_at_home())).unwrap();
-                sleep(Duration::from_millis(100));
-                end_sender.send(()).unwrap();
-                std::future::pending::<()>().await
-            }));
-            assert_eq!(start.await, Ok((true, false)));
-            task.abort();
-            assert!(task.await.unwrap_err().is_cancelled());
-            assert_eq!(end.try_recv(), Ok(()));
-        };
-        futures::executor::block_on(home.handle().spawn(run_test)).unwrap();
     }
 
     #[tokio::test]

@@ -176,18 +176,9 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
     let default_thread_count =
         std::thread::available_parallelism()?.get().min(command.get_max_thread_count());
     let thread_count = options.runtime_thread_count.map_or(default_thread_count, usize::from);
-    let build_runtime = |thread_count| {
-        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()
-    };
-    // Two workers wake each other for most small messages, so a mount uses further threads only for bulk data.
-    let has_overflow =
-        matches!(command, Command::Mount(_)) && options.runtime_thread_count.is_none() && thread_count > 1;
-    let overflow_runtime = has_overflow.then(|| build_runtime(thread_count)).transpose()?;
-    let runtime = build_runtime(if has_overflow { 1 } else { thread_count })?;
+    let runtime =
+        tokio::runtime::Builder::new_multi_thread().worker_threads(thread_count).enable_all().build()?;
     let result = runtime.block_on(async {
-        if let Some(overflow_runtime) = &overflow_runtime {
-            logmerge_runtime::set_overflow_runtime(overflow_runtime.handle().clone());
-        }
         tokio::spawn(logmerge_runtime::reserve_blocking_threads());
         if command.is_node() {
             process::ignore_hangups()?;
@@ -195,7 +186,7 @@ fn run_command(CommandLine { command, options }: CommandLine) -> anyhow::Result<
         command.run(&options).await
     });
     // A blocking thread may be waiting for a disk or a mount that does not answer.
-    std::mem::forget((runtime, overflow_runtime));
+    std::mem::forget(runtime);
     result
 }
 

@@ -23,7 +23,7 @@ pub struct GlobalOptions {
     /// The cluster's configuration file [default: /etc/logmerge/cluster.toml]
     #[arg(long, global = true, env = "LOGMERGE_CONFIG", value_name = "FILE")]
     pub config: Option<PathBuf>,
-    /// Runtime threads [default: one per core, up to 4 for a server, 8 for a store, 1 for a worker; a mount has 1, and 2 more for bulk data]
+    /// Runtime threads [default: one per core, up to 4 for a server, 8 for a store, 2 for a mount, 1 for a worker]
     #[arg(long = "runtime-threads", global = true, value_name = "COUNT", value_parser = clap::value_parser!(u16).range(1..=1024))]
     pub runtime_thread_count: Option<u16>,
     /// The exit status if the configuration, credentials or data directory are refused, which no restart cures

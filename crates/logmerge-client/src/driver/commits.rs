@@ -22,7 +22,7 @@ use logmerge_format::{
     TreeId, UsageDeltas, Version,
 };
 use logmerge_rpc::messages::{ClientMessage, CommitOutcome, CommitRecord, SegmentWrite};
-use logmerge_runtime::{Settings, leave_home_thread, run_with_overflow};
+use logmerge_runtime::Settings;
 use logmerge_store::{SegmentAllocator, SegmentWriter};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -34,8 +34,6 @@ use crate::shared::Shared;
 
 /// More than a client can use without a stream to the leader.
 const MAX_UNSEALED_SEGMENTS: usize = 256;
-/// A larger commit is encoded on an overflow thread, where it delays no lock message or lease renewal.
-const MAX_HOME_COMMIT_BYTES: u64 = 256 << 10;
 
 #[async_trait]
 impl SegmentAllocator for Shared {
@@ -181,20 +179,13 @@ pub(crate) async fn run_commits(shared: Arc<Shared>) {
         unsealed_segments: Vec::new(),
         drain_limit: DrainLimit::default(),
     };
-    let executor = shared.transport.environment().executor;
-    loop {
-        let transaction = wait_for_transaction(&shared).await;
-        if transaction.contents.compute_size_bytes() <= MAX_HOME_COMMIT_BYTES {
-            executor.with_inline_writes(committer.commit_transactions(transaction)).await;
-            continue;
-        }
-        let commit_large_transaction = async move {
-            leave_home_thread().await;
+    let commit_transactions = async {
+        loop {
+            let transaction = wait_for_transaction(&shared).await;
             Box::pin(committer.commit_transactions(transaction)).await;
-            committer
-        };
-        committer = run_with_overflow(commit_large_transaction).await;
-    }
+        }
+    };
+    shared.transport.environment().executor.with_inline_writes(commit_transactions).await
 }
 
 /// Freezes the open transaction when its commit is requested or its timer expires.
