@@ -63,16 +63,6 @@ impl FileSystem {
         Ok(())
     }
 
-    /// Caches a name and its inode.
-    pub async fn prefetch_name(&self, parent: InodeNumber, name: &std::ffi::OsStr) -> Result<()> {
-        let key = Entry::build_key(parent, name)?;
-        self.run(|operation| {
-            operation.declare_internal();
-            Inode::load_child(operation, &key).map(drop)
-        })
-        .await
-    }
-
     async fn prefetch_attribute_batch(&self, inodes: &[InodeNumber]) -> Result<()> {
         self.run(|operation| {
             operation.declare_internal();

@@ -33,14 +33,6 @@ impl MountState {
         inode: InodeNumber,
     ) -> Result<Option<AttributeReply>> {
         let thread_id = caller.caller().id;
-        if let Some((_, name)) = self.directories.locations.get_location(inode)
-            && (name == "incoming" || name.as_encoded_bytes().starts_with(b"project-"))
-            && self.port.wait_for_request_stack(thread_id).await.is_some_and(|stack| stack.is_in(KernelPath::PathWalk))
-        {
-            for name in crate::names::path_hints::read_next_names(thread_id, &name).unwrap_or_default() {
-                drop(Box::pin(caller.prefetch_name(inode, &name)).await);
-            }
-        }
         self.directories.wait_for_directory_moves(thread_id, request_id, inode).await?;
         self.directories.wait_for_moved_children(thread_id, inode).await;
         let found = self.names.thread_replies.finish_lookups(thread_id).filter(|found| found.0 == inode);

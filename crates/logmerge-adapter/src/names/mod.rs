@@ -3,7 +3,6 @@
 pub mod directories;
 mod file_names;
 mod listing_policy;
-pub mod path_hints;
 mod pending_creations;
 mod resolved_names;
 mod retained_inodes;
