@@ -22,7 +22,6 @@ pub(crate) struct ClientMetrics {
     pub detached_listings: Counter,
     pub commits: Counter,
     pub pipelined_commits: Counter,
-    pub eager_syncs: Counter,
     pub committed_items: Counter,
     pub commit_retries: Counter,
     pub intent_records: Counter,
@@ -83,10 +82,6 @@ impl ClientMetrics {
                 "Listings read from many log trees without pinning their lock",
             ),
             commits: register("client_commits", "Transactions committed"),
-            eager_syncs: register(
-                "client_eager_syncs",
-                "Commits and intent records requested for a new file before its expected reader",
-            ),
             pipelined_commits: register(
                 "client_pipelined_commits",
                 "Commits started before the outcome of the previous one",

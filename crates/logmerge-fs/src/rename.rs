@@ -200,7 +200,6 @@ impl FileSystem {
                 return Box::pin(self.try_rename(request, move_lock)).await;
             }
         };
-        self.shared.client.record_rename();
         if let Some((transaction, inodes)) = renamed {
             self.shared.record_change(transaction, self.caller, &inodes);
         }

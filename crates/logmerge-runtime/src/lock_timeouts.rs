@@ -16,8 +16,6 @@ pub struct LockTimeouts {
     pub slow_load_timeout: Duration,
     /// 250 ms: an older operation stops competing with a pending revocation.
     pub revocation_priority_timeout: Duration,
-    /// 250 ms: a new name counts as looked up at once if it is revoked within this time after its grant.
-    pub eager_sync_window: Duration,
     /// 500 ms: the requests that wait for a revocation stop delaying other requests.
     pub stall_timeout: Duration,
     /// 2 s: what a client changed at the time of a release may be uncommitted for this long.
@@ -90,7 +88,6 @@ impl Settings {
             writer_window: lease / 100,
             slow_load_timeout: lease / 100,
             revocation_priority_timeout: lease / 40,
-            eager_sync_window: lease / 40,
             stall_timeout: lease / 20,
             uncommitted_window: commit_interval,
             extension_delay: lease / 4,

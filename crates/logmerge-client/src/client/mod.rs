@@ -21,7 +21,6 @@ use logmerge_rpc::messages::{
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
-use crate::inodes::ListenerCopy;
 use crate::keys::get_required_range;
 use crate::operations::runner::Runner;
 use crate::reader::ReadRetries;
@@ -190,24 +189,21 @@ impl Client {
     /// Reverses one [`Operation::open_inode`].
     pub fn close_inode(&self, inode: InodeNumber) {
         let state = self.shared.state.read();
-        let end_copy = |copy: ListenerCopy| state.log_end_of_caching(inode, copy.fingerprint);
-        let is_closed = state.process.open_inodes.try_close_locally(inode, end_copy);
-        if is_closed && !state.predictor.expects_eager_sync() {
+        if state
+            .process
+            .open_inodes
+            .try_close_locally(inode, |copy| state.log_end_of_caching(inode, copy.fingerprint))
+        {
             return;
         }
         drop(state);
-        let mut state = self.shared.state.lock();
-        let end_copy = |copy: ListenerCopy| state.log_end_of_caching(inode, copy.fingerprint);
-        if !is_closed && state.process.open_inodes.close_inode(inode, end_copy) {
+        let state = self.shared.state.lock();
+        if state
+            .process
+            .open_inodes
+            .close_inode(inode, |copy| state.log_end_of_caching(inode, copy.fingerprint))
+        {
             state.shards.send_to_shard(&Key::for_inode(inode), ClientLockMessage::CloseInodes(vec![inode]));
-        }
-        state.start_eager_sync();
-    }
-
-    /// Call it after a rename, which can complete a file that another client is expected to look up.
-    pub fn record_rename(&self) {
-        if self.shared.state.read().predictor.expects_eager_sync() {
-            self.shared.state.lock().start_eager_sync();
         }
     }
 

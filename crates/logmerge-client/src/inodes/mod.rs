@@ -6,4 +6,4 @@ mod open;
 
 pub(crate) use self::free::{FreeInodes, get_group_tail};
 pub(crate) use self::invalidations::RunningInvalidations;
-pub(crate) use self::open::{ListenerCopy, OpenInodes};
+pub(crate) use self::open::OpenInodes;

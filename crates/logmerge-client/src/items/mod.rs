@@ -138,11 +138,6 @@ impl Items {
         self.open.first_write_time.is_some() && !std::mem::replace(&mut self.open.is_commit_requested, true)
     }
 
-    /// Makes the open transaction due. Unlike a requested commit, it is not pipelined.
-    pub fn end_commit_interval(&mut self, interval: std::time::Duration) {
-        self.open.first_write_time = self.open.first_write_time.map(|time| time.saturating_sub(interval));
-    }
-
     /// Returns whether the intent writer must be woken.
     pub fn request_sync(&mut self) -> bool {
         self.open.has_unrecorded_writes && !std::mem::replace(&mut self.open.is_sync_requested, true)

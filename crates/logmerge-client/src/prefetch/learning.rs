@@ -1,15 +1,12 @@
 //! The default predictor, which combines the heuristics of this directory.
 
-use std::time::Duration;
-
 use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange, NodeRef};
 use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Revocation};
 
-use super::eager_syncs::EagerSyncs;
 use super::loans::Loans;
 use super::main_tree_names::MainTreeNames;
 use super::offers::OfferHistory;
-use super::predictor::{LockPredictor, Offers, PeriodAction, SyncKind};
+use super::predictor::{LockPredictor, Offers, PeriodAction};
 use super::records::{RecordPolicy, list_deferred_ranges};
 use super::scan::ScanLocks;
 use super::usage::LockUsage;
@@ -38,7 +35,6 @@ pub(super) struct LearningPredictor {
     volatile: VolatileLocks,
     offers: OfferHistory,
     records: RecordPolicy,
-    eager_syncs: EagerSyncs,
     period_step: PeriodStep,
 }
 
@@ -72,25 +68,13 @@ impl LockPredictor for LearningPredictor {
         self.usage.build_lock_spec(view, &mut self.scan, required, mode)
     }
 
-    fn record_grant(&mut self, view: LockView<'_>, grant: &Grant, now: Duration) {
-        self.eager_syncs.record_grant(view, grant, now);
+    fn record_grant(&mut self, grant: &Grant) {
         self.scan.record_grant(grant);
         self.main_tree_names.record_view(&grant.view);
         self.volatile.record_grant(grant);
         self.usage.record_grant_contents(grant);
         if grant.is_loan {
             self.loans.record_borrowed_ranges(&grant.transfers);
-        }
-    }
-
-    fn expects_eager_sync(&self) -> bool {
-        self.eager_syncs.has_incomplete_names()
-    }
-
-    fn choose_eager_sync(&mut self, view: LockView<'_>, now: Duration) -> Option<SyncKind> {
-        match self.eager_syncs.take_due_sync(view, now)? {
-            SyncKind::Record if self.records.prefers_record(view, None) => Some(SyncKind::Record),
-            _ => Some(SyncKind::Commit),
         }
     }
 
@@ -127,7 +111,6 @@ impl LockPredictor for LearningPredictor {
     ) -> Offers {
         let Revocation { ref required, retained, requester, .. } = pending.revocation;
         self.records.record_answer(view, pending);
-        self.eager_syncs.record_answer(view, pending);
         let mut offers = self.offers.choose_offers(view, &pending.revocation);
         if retained == Some(LockMode::Shared) {
             offers.released.extend(self.usage.choose_idle_region(view, required));

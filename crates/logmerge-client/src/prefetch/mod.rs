@@ -1,6 +1,5 @@
 //! Lock prediction. The rest of the client sees only [`LockPredictor`], and a predictor sees only a `LockView`.
 
-mod eager_syncs;
 mod footprints;
 mod learning;
 mod loans;
@@ -20,7 +19,7 @@ use logmerge_runtime::{Environment, LockPredictorKind};
 
 use self::learning::LearningPredictor;
 use self::predictor::NoPredictor;
-pub(crate) use self::predictor::{LockPredictor, Offers, PeriodAction, SyncKind};
+pub(crate) use self::predictor::{LockPredictor, Offers, PeriodAction};
 use self::random::RandomPredictor;
 
 pub(crate) fn create_predictor(environment: &Environment) -> Box<dyn LockPredictor> {

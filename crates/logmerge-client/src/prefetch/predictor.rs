@@ -1,7 +1,5 @@
 //! The interface between the lock protocol and its policy.
 
-use std::time::Duration;
-
 use logmerge_format::{InodeNumber, Key, KeyRange, NodeRef};
 use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Prefetch, Revocation};
 
@@ -24,13 +22,6 @@ pub(crate) enum PeriodAction {
     Return(Vec<IdleLock>),
     /// Asks for exclusive locks on those of the ranges that are free.
     Reclaim(Vec<KeyRange>),
-}
-
-/// How changes become durable. A commit also does what a record does.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum SyncKind {
-    Record,
-    Commit,
 }
 
 /// Chooses what the client requests beyond what it needs, and releases beyond what it must. Each default predicts nothing.
@@ -69,17 +60,7 @@ pub(crate) trait LockPredictor: Send + Sync {
     }
 
     /// Called before the grant is applied.
-    fn record_grant(&mut self, _view: LockView<'_>, _grant: &Grant, _now: Duration) {}
-
-    /// Whether `choose_eager_sync` is to be called.
-    fn expects_eager_sync(&self) -> bool {
-        false
-    }
-
-    /// Called after a close or a rename. Returns the sync to start for the expected readers of new files.
-    fn choose_eager_sync(&mut self, _view: LockView<'_>, _now: Duration) -> Option<SyncKind> {
-        None
-    }
+    fn record_grant(&mut self, _grant: &Grant) {}
 
     /// Called for each granted or transferred lock that was not held.
     fn record_new_lock(&mut self, _range: &KeyRange, _mode: LockMode) {}

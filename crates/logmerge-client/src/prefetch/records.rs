@@ -61,7 +61,7 @@ impl RecordPolicy {
     }
 }
 
-pub(super) fn expects_change(prefetch: &Prefetch) -> bool {
+fn expects_change(prefetch: &Prefetch) -> bool {
     let footprint = prefetch.select_footprint(true);
     footprint.change == Likelihood::High
         || [footprint.siblings, footprint.children].contains(&Some(LockMode::Exclusive))

@@ -10,7 +10,6 @@ use super::State;
 use crate::commit::PendingRecord;
 use crate::delivery::Delivery;
 use crate::items::{Durability, FrozenTransaction, TransactionHandle};
-use crate::prefetch::SyncKind;
 use crate::session::PendingRequest;
 
 impl State {
@@ -144,22 +143,6 @@ impl State {
         for transaction in transactions {
             self.predictor.record_commit(&transaction.changes);
             self.session.queue_messages(self.credit.return_credit(transaction.contents.credit));
-        }
-    }
-
-    /// Makes the complete files durable that another client is expected to look up.
-    pub fn start_eager_sync(&mut self) {
-        let now = self.get_monotonic_time();
-        let (predictor, view) = self.split_predictor();
-        let Some(kind) = predictor.choose_eager_sync(view, now) else { return };
-        self.metrics.eager_syncs.inc();
-        match kind {
-            SyncKind::Record => self.request_sync(),
-            SyncKind::Commit if std::env::var_os("PIPE").is_some() => self.request_commit(),
-            SyncKind::Commit => {
-                self.items.end_commit_interval(self.environment.settings.commit_interval);
-                self.signals.commit_needed.notify_one();
-            }
         }
     }
 

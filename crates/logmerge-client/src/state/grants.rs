@@ -108,9 +108,7 @@ impl State {
         );
         self.process.observe_sequence(grant.max_sequence);
         self.observe_time(grant.time);
-        let grant_time = self.get_monotonic_time();
-        let (predictor, view) = self.split_predictor();
-        predictor.record_grant(view, &grant, grant_time);
+        self.predictor.record_grant(&grant);
         let tick = self.advance_tick();
         let view = Arc::new(grant.view);
         self.shards.observe_raft_index(view.applied_index);
@@ -145,6 +143,7 @@ impl State {
             self.resume_satisfied_operations(|_, _| true);
         }
 
+        let grant_time = self.get_monotonic_time();
         if let Some(part) = part
             && let Some(context) = self.operations.get_mut(part.operation_id)
         {
