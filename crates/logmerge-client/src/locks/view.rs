@@ -210,12 +210,9 @@ impl<'a> LockView<'a> {
         EntryValue::decode(&self.items.get(&Changes::new(), name, self.tick)??.bytes).ok()
     }
 
-    pub fn get_cached_inode(&self, inode: InodeNumber) -> Option<InodeValue> {
-        InodeValue::decode(&self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick)??.bytes).ok()
-    }
-
     pub fn is_cached_directory(&self, inode: InodeNumber) -> bool {
-        let value = self.get_cached_inode(inode);
+        let value = self.items.get(&Changes::new(), &Key::for_inode(inode), self.tick).flatten();
+        let value = value.and_then(|value| InodeValue::decode(&value.bytes).ok());
         value.is_some_and(|value| value.mode >> 12 == u32::from(EntryValue::DIRECTORY_FILE_TYPE))
     }
 }

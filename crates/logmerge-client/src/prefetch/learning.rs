@@ -1,9 +1,8 @@
 //! The default predictor, which combines the heuristics of this directory.
 
-use logmerge_format::{HybridTime, InodeNumber, Key, KeyFields, KeyKind, KeyRange, NodeRef};
+use logmerge_format::{InodeNumber, Key, KeyFields, KeyKind, KeyRange, NodeRef};
 use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Revocation};
 
-use super::file_ages::FileAges;
 use super::loans::Loans;
 use super::main_tree_names::MainTreeNames;
 use super::offers::OfferHistory;
@@ -36,7 +35,6 @@ pub(super) struct LearningPredictor {
     volatile: VolatileLocks,
     offers: OfferHistory,
     records: RecordPolicy,
-    file_ages: FileAges,
     period_step: PeriodStep,
 }
 
@@ -91,10 +89,6 @@ impl LockPredictor for LearningPredictor {
     fn record_revocation(&mut self, view: LockView<'_>, revocation: &Revocation) -> Vec<IdleLock> {
         self.volatile.record_revocation(revocation);
         self.scan.choose_releases(view, revocation)
-    }
-
-    fn predict_change(&mut self, view: LockView<'_>, revocation: &Revocation, time: HybridTime) -> bool {
-        self.file_ages.predict_change(view, revocation, time)
     }
 
     fn widen_revocation(&mut self, view: LockView<'_>, revocation: &Revocation) -> Option<KeyRange> {

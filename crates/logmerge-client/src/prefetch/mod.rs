@@ -1,6 +1,5 @@
 //! Lock prediction. The rest of the client sees only [`LockPredictor`], and a predictor sees only a `LockView`.
 
-mod file_ages;
 mod footprints;
 mod learning;
 mod loans;

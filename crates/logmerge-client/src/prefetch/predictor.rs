@@ -1,6 +1,6 @@
 //! The interface between the lock protocol and its policy.
 
-use logmerge_format::{HybridTime, InodeNumber, Key, KeyRange, NodeRef};
+use logmerge_format::{InodeNumber, Key, KeyRange, NodeRef};
 use logmerge_rpc::messages::{Grant, LockMode, LockSpec, Prefetch, Revocation};
 
 use crate::items::FrozenChanges;
@@ -70,11 +70,6 @@ pub(crate) trait LockPredictor: Send + Sync {
     /// Called when a revocation arrives. Returns the locks to release at once.
     fn record_revocation(&mut self, _view: LockView<'_>, _revocation: &Revocation) -> Vec<IdleLock> {
         Vec::new()
-    }
-
-    /// Called next. Returns whether the requester will probably change the name, although its footprint does not say so.
-    fn predict_change(&mut self, _view: LockView<'_>, _revocation: &Revocation, _time: HybridTime) -> bool {
-        false
     }
 
     /// Called next. Returns a range around the required one, all of which is to be treated as revoked.

@@ -1,7 +1,7 @@
 //! Takes each revocation through its phases, and answers it.
 
 use logmerge_format::{InodeNumber, KeyRange};
-use logmerge_rpc::messages::{Likelihood, LockMode, Prefetch, Release, Revocation, ShardId};
+use logmerge_rpc::messages::{LockMode, Prefetch, Release, Revocation, ShardId};
 use logmerge_runtime::HashSet;
 
 use super::State;
@@ -19,11 +19,7 @@ impl State {
         let idle = predictor.record_revocation(view, &revocation);
         self.release_voluntarily(idle, Vec::new());
         let original_range = revocation.required.clone();
-        let time = self.read_clock();
         let (predictor, view) = self.split_predictor();
-        if predictor.predict_change(view, &revocation, time) {
-            revocation.prefetch.present.get_or_insert_default().change = Likelihood::High;
-        }
         // An operation that has repeated its request must keep the keys that nobody has asked for.
         if let Some(range) =
             predictor.widen_revocation(view, &revocation).filter(|_| !view.operations.has_ticket())
