@@ -37,6 +37,8 @@ On 600 mounts the leader would get an estimated 11,000 to 17,000 commits a secon
 Path hints move the wait out of the semaphore: a `create` took 8 ms, an `unlink` 3, and the ten cores were then the limit. They change no answer. But they are a guess about a caller, from `/proc` and with a timeout, and this project
 admits none: earlier ones caused bugs. A read of the caller's memory can also fault on the mount itself. The prototype had the benchmark's directory names built in.
 
+The code is in the commits "Try path hints for the lookups in a hot directory" and "Try eager commits of new files".
+
 | Not built | Why not |
 |---|---|
 | Release a finished file unasked | Its name and inode are in different shards, so the reader still needs two round trips |

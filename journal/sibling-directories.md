@@ -47,7 +47,7 @@ The price is that a silent client can delay the removal, move or `chmod` of a po
 
 | Change | Outcome |
 |---|---|
-| The holder learns at which ages of a file a lookup is followed by a change | A remote `unlink` of a file that was used in the last 2 s takes two hand-offs. Simulated requests fell from 0.75 to 0.72 a file with short lifetimes, and not at all with full ones. Not kept for 100 lines, and not measured through mounts |
+| The holder learns at which ages of a file a lookup is followed by a change | A remote `unlink` of a file that was used in the last 2 s takes two hand-offs. Simulated requests fell from 0.75 to 0.72 a file with short lifetimes, and not at all with full ones. Not kept for 100 lines, and not measured through mounts. It is the commit "Try predicting a change from the age of the file" |
 | Faster lock tables | They have 40% of a shard server's samples under 200 library clients. No function has over 4%, and the largest are B-tree searches. Nothing was changed |
 
 ## What stands in the way of a faster first lookup
