@@ -187,6 +187,10 @@ impl Directory {
             }
         }
         entries.extend(self.read_batch(offset.max(DOT_ENTRY_COUNT), limit - entries.len()).await?);
+        if entries.len() < limit && entries.last().is_some_and(|(_, offset)| *offset == DOT_ENTRY_COUNT) {
+            // The directory is empty, and the caller finds its end in one further call.
+            *self.next_offsets.lock() = DOT_ENTRY_COUNT..DOT_ENTRY_COUNT + 1;
+        }
         Ok(entries)
     }
 
@@ -201,9 +205,7 @@ impl Directory {
         let names: Vec<_> = entries.iter().map(|entry| entry.name.as_os_str()).collect();
         let offsets =
             self.cursors.record_batch(offset, &cursor, &names).await.map_err(convert_cursor_error)?;
-        // The reply for an empty directory has `.` and `..`, so the kernel continues after those.
-        let is_empty = offset == DOT_ENTRY_COUNT && offsets.is_empty();
-        *self.next_offsets.lock() = if is_empty { offset..offset + 1 } else { offsets.clone() };
+        *self.next_offsets.lock() = offsets.clone();
         Ok(entries.into_iter().zip(offsets).collect())
     }
 
