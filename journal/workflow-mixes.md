@@ -17,7 +17,7 @@ The guess had been commits. But a task of 60 to 100 calls forced only 0.6 of the
 | A request for each subdirectory that a walker used next | A guessed exclusive transfer of a directory took their names from all walkers | Recently used subdirectories stay shared, and up to eight come with their parent | With the next two: Snakemake 10.0 → 8.3 lock requests |
 | Two requests for `stat` and then `utime` or `unlink` | Names of one shape are read in one stage and changed in another | The outcome of the last such miss in the same directory decides | 58 → 31 second requests before `utime`, in runs with 150 and 200 such files |
 | A request for the time in `opendir` | Names moved without it | It moves if a listing is expected | Nextflow 6.1 → 5.3 lock requests; simulated `pipeline` 9.1 → 8.4 |
-| A second listing of an empty busy directory | The offset after `..` counted as a seek | It continues the listing | 2 → 1 requests |
+| A second listing of an empty busy directory | The offset after `..` counted as a seek | It continues the listing, [once](bugs/names-empty-stream-never-sees-new-entries.md) | 2 → 1 requests |
 | A consumer locked its whole queue | One lookup renewed the prefetch of listed inodes for ever, and any listing predicted the use of all names | Both end when a listing is mostly skipped | Queue: 21.2 → 12.5 revocations, 12.8 → 10.8 requests |
 | A commit and a path update for each remote rename or `chown` of a directory | The mount that had filled it could not prune it, since it knew only the children of lookups | It records created, linked and renamed ones too | Publication: 0.45 → 0 updates, 0.85 → 0.76 commits |
 | A request for each file in `chown -R` | An upgrade's grant has no items, so it counted as a cold read, which spares the inodes that others have used. And only one directory could be large | Upgrades do not count, and 128 names of a listed tree count as large | Below |
@@ -42,6 +42,25 @@ What remains of `chown -R` is a request and an announcement for each directory.
 older than its timeout of 50 ms, and granted the request without the offers. The longer hand-off only made the test meet a tick. Such a revocation now has the time of its message, and `rm -r` takes one request.
 
 That moved the phases of a cost test across the end of a period, and showed another wrong guess: a client that had created many names in a directory expected to change every inode that it looked up there. Creations no longer count.
+
+## Rates
+
+1547cb90 against the same commit with only these changes, without the reverted one below. 24 mounts, release builds, one 32-core AMD EPYC machine, three alternating runs of 4 s without `fsync`, and no failed check.
+Its CPUs waited 39, 82 and 15 s for the host in the old runs, and 114, 36 and 15 s in the new ones, so only the third pair is a fair one. MooseFS was not run there.
+
+| Tasks a second; runs 1; 2; 3 | Before | After | Lock requests | Revocations |
+|---|---|---|---|---|
+| Nextflow | 375; 329; 382 | 317; 360; 395 | 7.3 → 6.3 | 4.9 → 4.0 |
+| Snakemake | 344; 269; 327 | 257; 307; 327 | 12.0 → 9.2 | 12.2 → 11.6 |
+| Demultiplexing | 477; 344; 418 | 340; 400; 429 | 11.1 → 10.7 | 11.1 → 11.2 |
+| Nested directories | 549; 450; 530 | **407; 472; 473** | **5.3 → 5.8** | 7.0 → 7.4 |
+| Publication | 444; 413; 457 | 464; 557; 552 | 10.0 → 6.7 | 12.3 → 8.0 |
+| Queue | 229; 247; 240 | 311; 328; 325 | 14.1 → 11.4 | 46 → 24 |
+| `bench pipeline`, files/s | 2,337; 2,921; 2,869 | 2,664; 3,189; 3,150 | | |
+
+**The three mixes by the other author are no faster on one host.** They save at most three lock requests a task, beside 180 to 330 FUSE requests, which did not change. The saved round trips should count on a real network, which was not measured.
+
+Nested directories are about a tenth slower, with 200 FUSE requests instead of 177. The cause was not found. A guess is that a walker which gets a subdirectory's name unasked no longer misses it, and so does not get its time with it.
 
 ## What failed
 
