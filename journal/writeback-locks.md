@@ -30,6 +30,8 @@ This **writeback lock** is an ordinary advisory lock with a reserved owner. So r
 | An unlock committed the logged changes without the stores | The `replays` suite, in 4 of 24 seeds. One removed an input and lost its mapped output | An unlock that commits changes first writes back the mappings of their uids |
 | The unlock requested it, and waited | That suite, in 5 of 24 seeds: an unlock whose replies were cut off now lost its lock | It is requested with the lock |
 | A periodic writeback counted as such a change | Reading: with a large mapping one is nearly always uncommitted | The uids come from the log, without its writebacks. The results below precede this |
+| An unlock deferred the stores that completed a synced change | A tester: [SQLite lost synced rows](bugs/pages-fence-reverts-wal-index.md) | It writes back its uid's mappings if a change has been committed under its lock. That entry has the new rates |
+| A release extended its deadline only while it wrote | A tester: [a healthy node was fenced](bugs/locks-lock-request-fences-mapper-at-backlog-limit.md) | It extends it while the node can commit |
 
 ## Results
 
@@ -47,6 +49,8 @@ Calls a second on one mount of a local cluster, in three alternating runs of 1.5
 
 - The last row has not recovered. Limiting that writeback to the lock's uid would [let another uid's store into the next critical section](bugs/fences-mapped-store-of-other-uid-enters-critical-section.md).
 - An unlock still writes back after a lock that was held for over a `commit_interval`, at the first test of a file, and if a uid with a mapping has uncommitted changes.
-- A node that fails within two `commit_interval`s of a lock call delays the other nodes' lock calls on that file until its fence, even those that conflict with nothing. Stores from that time can be lost although an unlock has followed them.
+- A node that fails within two `commit_interval`s of a lock call delays the other nodes' lock calls on that file until its fence, even those that conflict with nothing.
+- A crash loses the stores of that time although an unlock has followed them, which 1547cb90 kept. They are unsynced and no other node has seen them, so ext4 and 978bb0fa lose them too, and no released manual says otherwise.
+- A fence discards them by the rules for any uncommitted change, and refuses their uid. Another node must have changed the mapped file, or have had a file that this node was modifying and also taken the lock or changed an input.
 - A leader that does not know a fenced client's locks records the writeback lock like any grant. That ends the client's locks on the same file, even shared ones. Refusing it instead would last indefinitely after a dead client.
 - A dead client's lock that nobody breaks keeps its file from getting a writeback lock until the next failover.

@@ -50,6 +50,8 @@ fn intersect_locks(first: &AdvisoryLock, second: &AdvisoryLock) -> Option<Adviso
 #[derive(Default)]
 pub(crate) struct AdvisoryLocks {
     held: AdvisoryLockSet,
+    /// Those of `held` that have been granted since the last commit of a change other than a writeback started.
+    pub recent_locks: AdvisoryLockSet,
     pub writeback_locks: WritebackLocks,
     /// Those that the registrations since the last finished replay could not reclaim, with the writeback locks that were used.
     pub lost_locks: Vec<AdvisoryLock>,
@@ -80,6 +82,7 @@ impl AdvisoryLocks {
 
     /// Returns the state for the registration that follows that of `client_id`.
     pub fn reset_registration(&mut self, client_id: Option<ClientId>) -> Self {
+        self.recent_locks = AdvisoryLockSet::default();
         Self { fenced_client_id: client_id.or(self.fenced_client_id), ..std::mem::take(self) }
     }
 
@@ -120,14 +123,25 @@ impl AdvisoryLocks {
         if let Some(index) = self.attempts.iter().position(|attempt| attempt.request_id == request_id) {
             self.attempts[index].replaced = Some(self.list_owner_locks(&lock));
         }
+        if action != AdvisoryAction::Lock || self.iter_earlier_locks(lock).next().is_none() {
+            self.recent_locks.apply_action(action, lock);
+        }
         self.held.apply_action(action, lock);
     }
 
     pub fn remove_lock(&mut self, lock: AdvisoryLock) {
         match lock.is_writeback_lock() {
             true => self.writeback_locks.remove_lock(lock),
-            false => self.held.apply_action(AdvisoryAction::Unlock, lock),
+            false => {
+                self.held.apply_action(AdvisoryAction::Unlock, lock);
+                self.recent_locks.apply_action(AdvisoryAction::Unlock, lock);
+            }
         }
+    }
+
+    /// The locks that the owner of `lock` holds in its range, and under which a change may have been committed.
+    pub fn iter_earlier_locks(&self, lock: AdvisoryLock) -> impl Iterator<Item = AdvisoryLock> {
+        self.held.iter_owner_locks(lock).filter(|held| !self.recent_locks.contains_lock(*held))
     }
 
     fn list_owner_locks(&self, lock: &AdvisoryLock) -> Vec<AdvisoryLock> {
@@ -168,6 +182,7 @@ impl AdvisoryLocks {
             retained = replaced.iter().flat_map(list_parts).collect();
         }
         self.held.replace_range(lock, &retained);
+        self.recent_locks.apply_action(AdvisoryAction::Unlock, lock);
         Some(ClientAdvisoryMessage::CancelLock { request_id, lock, retained })
     }
 }

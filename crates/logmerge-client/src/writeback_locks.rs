@@ -106,7 +106,7 @@ impl WritebackLocks {
         needs_writeback
     }
 
-    pub fn is_releasing(&self) -> bool {
-        self.0.values().any(|held| held.phase == WritebackLockPhase::Releasing)
+    pub fn has_revoked_lock(&self) -> bool {
+        self.0.values().any(|held| held.phase >= WritebackLockPhase::Revoked)
     }
 }

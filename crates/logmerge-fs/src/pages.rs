@@ -7,7 +7,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use logmerge_client::{LockMode, Operation, TransactionHandle};
+use logmerge_client::{LockMode, Operation, TransactionHandle, TransactionStatus};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
@@ -51,6 +51,15 @@ struct PageWriter {
 impl PageWriter {
     fn iter_callers(&self) -> impl Iterator<Item = Caller> {
         self.users.iter().map(|(caller, _)| *caller)
+    }
+
+    fn mark_reverted(&mut self) {
+        self.status.mark_failed();
+        self.has_reverted_pages = true;
+    }
+
+    fn has_lost_writeback(&self) -> bool {
+        (self.recorded_transaction.as_ref()).is_some_and(|last| last.get_status() == TransactionStatus::Lost)
     }
 }
 
@@ -238,12 +247,20 @@ impl File {
                 has_reverted_pages: false,
             };
             let writers = &mut table.inodes.entry(self.inode()).or_default().writers;
-            if writers.iter().any(|other| other.has_reverted_pages) {
+            let has_reverted_pages = |other: &PageWriter| {
+                other.has_reverted_pages || other.has_lost_writeback() && self.may_use_locks(other)
+            };
+            if writers.iter().any(has_reverted_pages) {
                 writer.status.mark_failed();
             }
             writers.push(writer);
         }
         Ok(())
+    }
+
+    fn may_use_locks(&self, writer: &PageWriter) -> bool {
+        writer.status.is_used_for_locks()
+            || self.description.shared.get_kernel().is_some_and(|kernel| kernel.has_local_locks())
     }
 
     /// Like [`read_slices`](Self::read_slices), for pages that the kernel caches. Also fails with `EIO` if a refused uid could
@@ -312,7 +329,8 @@ impl File {
     pub(crate) fn record_failed_writeback(&self, fence_count: u64, error: &Error) {
         let (shared, inode) = (&self.description.shared, self.inode());
         let mut table = shared.page_writers.table.lock();
-        let mut writers = Vec::from_iter(table.iter_writers(inode, fence_count));
+        let writers = Vec::from_iter(table.iter_writers(inode, fence_count));
+        let may_use_locks = writers.iter().any(|writer| self.may_use_locks(writer));
         if self.has_valid_pages(fence_count) {
             // A mapping that keeps storing must not undo a resume, so a handle's repeated error refuses nobody.
             let (is_first_for_inode, mut refused) = (!shared.losses.has_failed_writeback(inode), Vec::new());
@@ -329,14 +347,8 @@ impl File {
             }
             // The pages are about to revert, and a program that uses them as shared memory checks neither `msync` nor `close`.
             // File locks indicate such a program. Any other may go on to `msync`, and get the error there instead of `SIGBUS`.
-            if error.kind() == ErrorKind::Fenced
-                || writers.iter().any(|writer| writer.status.is_used_for_locks())
-                || shared.get_kernel().is_some_and(|kernel| kernel.has_local_locks())
-            {
-                for writer in &mut writers {
-                    writer.status.mark_failed();
-                    writer.has_reverted_pages = true;
-                }
+            if error.kind() == ErrorKind::Fenced || may_use_locks {
+                writers.into_iter().for_each(PageWriter::mark_reverted);
             }
             shared.losses.record_failed_writeback(inode, error.clone());
             drop(table);
@@ -348,6 +360,10 @@ impl File {
         }
         writers.iter().for_each(|writer| writer.status.mark_failed());
         let mut callers = Vec::from_iter(writers.iter().flat_map(|writer| writer.iter_callers()));
+        if may_use_locks {
+            // Their locks can outlast the fence, so a handle that has been opened since may trust the reverted pages.
+            table.iter_writers(inode, u64::MAX).for_each(PageWriter::mark_reverted);
+        }
         drop(table);
         callers.push(self.to_file_system().caller);
         if !shared.losses.has_unreported_loss(inode) {

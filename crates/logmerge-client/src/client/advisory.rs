@@ -187,8 +187,9 @@ impl Client {
         if let Some(cache) = self.shared.get_page_cache() {
             let is_deferred =
                 self.shared.state.lock().advisory.writeback_locks.try_use(lock, answered_request);
-            // A change may depend on a store, as the removal of an input does on the output.
-            match is_deferred.then(|| self.shared.state.read().list_changing_uids()).flatten() {
+            // A change may depend on a store, as the removal of an input does on the output. A store may also complete a change,
+            // as that into SQLite's WAL index does a synced frame.
+            match is_deferred.then(|| self.shared.state.read().list_changing_uids(lock)).flatten() {
                 None => cache.write_back_pages().await,
                 Some(uids) if !uids.is_empty() => cache.write_back_pages_of_uids(uids).await,
                 Some(_) => {}

@@ -3,7 +3,9 @@
 use std::collections::BTreeSet;
 
 use logmerge_format::Version;
-use logmerge_rpc::messages::{AdvisoryAction, AdvisoryLock, ClientAdvisoryMessage, ServerAdvisoryMessage};
+use logmerge_rpc::messages::{
+    AdvisoryAction, AdvisoryLock, AdvisoryLockSet, ClientAdvisoryMessage, ServerAdvisoryMessage,
+};
 use tokio::sync::oneshot;
 
 use super::State;
@@ -48,13 +50,22 @@ impl State {
         }
     }
 
-    /// The uids with uncommitted changes other than writebacks, or `None` while a replay has their log.
-    pub fn list_changing_uids(&self) -> Option<BTreeSet<u32>> {
+    /// Call it before the operations of the open transaction enter a commit or an intent record.
+    pub fn expire_recent_locks(&mut self) {
+        if !self.advisory.recent_locks.is_empty() && !self.items.open().log.list_changing_uids().is_empty() {
+            self.advisory.recent_locks = AdvisoryLockSet::default();
+        }
+    }
+
+    /// The uids with uncommitted changes other than writebacks, and those that may have committed one under the locks in the range
+    /// of `lock`. Returns `None` while a replay has the log.
+    pub fn list_changing_uids(&self, lock: AdvisoryLock) -> Option<BTreeSet<u32>> {
         let batches = self.items.list_batches().into_iter();
         let pending = batches
             .filter(|batch| batch.has_writes && batch.handle.get_status() == TransactionStatus::Pending);
         let uids = pending.flat_map(|batch| batch.log.list_changing_uids());
-        (!self.process.replay_gate.is_closed()).then(|| uids.collect())
+        let holder_uids = self.advisory.iter_earlier_locks(lock).map(|held| held.uid);
+        (!self.process.replay_gate.is_closed()).then(|| uids.chain(holder_uids).collect())
     }
 
     /// Call it when the stores on which the locks in `phase` depend are committed. Returns `None` unless all unlocks have been sent.

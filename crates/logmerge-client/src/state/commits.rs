@@ -77,6 +77,7 @@ impl State {
 
     /// Starts a new open transaction. Returns the previous one, unless its changes cancelled each other.
     pub fn freeze_transaction(&mut self) -> Option<Arc<FrozenTransaction>> {
+        self.expire_recent_locks();
         let contents = self.items.take_open_transaction();
         self.signals.state_changed.notify_waiters();
         if contents.change_count == 0 {

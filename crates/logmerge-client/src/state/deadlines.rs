@@ -69,8 +69,11 @@ impl State {
                     .contains(&now)
             });
         let PeriodDelays { is_writing_back, has_slow_load } = self.revocation_delays.finish_period();
-        if ((is_writing_back || awaits_other_client) && can_commit)
-            || ((awaits_slow_commit || self.advisory.writeback_locks.is_releasing()) && has_write_progress)
+        // A revoked writeback lock stands for an unlock in progress, which may wait for admission, space or another client.
+        let is_unlocking = self.advisory.writeback_locks.has_revoked_lock()
+            && (has_write_progress || !self.has_recent_load_failure());
+        if ((is_writing_back || awaits_other_client || is_unlocking) && can_commit)
+            || (awaits_slow_commit && has_write_progress)
             || has_slow_load
         {
             self.send(ClientMessage::ExtendRevocations);

@@ -69,6 +69,7 @@ impl State {
             self.request_commit();
             return None;
         };
+        self.expire_recent_locks();
         let intent = self.items.record_changes(IntentRecord {
             client_id,
             sequence: self.process.issue_sequence(),

@@ -149,6 +149,61 @@ async fn unlock_that_commits_a_change_also_commits_the_earlier_stores() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unlock_commits_the_stores_that_follow_a_change_synced_under_its_lock() {
+    let (fixture, kernel, [local, _]) = start_with_store(Settings::default(), "old").await;
+    // The later syncs use the intent log.
+    for sync_index in 0..20 {
+        assert!(local.try_lock(create_lock(1, 0)).await.unwrap());
+        fixture.local.write("lock", sync_index.to_string()).await.unwrap();
+        local.sync().await.unwrap();
+        // Neither another lock of the owner nor a repeated request hides the change.
+        assert!(local.try_lock(create_lock(1, 2)).await.unwrap());
+        local.unlock(create_lock(1, 2)).await.unwrap();
+        assert!(local.try_lock(create_lock(1, 0)).await.unwrap());
+        assert_eq!(kernel.get_write_back_count(), sync_index);
+        local.unlock(create_lock(1, 0)).await.unwrap();
+        assert_eq!(kernel.get_write_back_count(), sync_index + 1);
+    }
+    fixture.fence_local().await;
+    assert_eq!(fixture.read_remote("output").await.unwrap(), STORED_CONTENTS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn new_page_writer_fails_while_a_handle_with_locks_and_discarded_stores_is_open() {
+    for (is_locked, is_logged) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (fixture, kernel, _) = start_with_store(Settings::default(), "old").await;
+        assert!(!is_locked || kernel.file.try_lock(create_lock(1, 0)).await.unwrap());
+        if is_logged {
+            kernel.write_back_page().await;
+        }
+        fixture.fence_local().await;
+        fixture.remote.write("output", "remote").await.unwrap();
+        fixture.remote.commit().await.unwrap();
+        fixture.rejoin().await;
+        assert!(!kernel.sync_page().await);
+        fixture.local.resume();
+        let file = fixture.local.open_path("output").await.unwrap();
+        file.allow_page_writes(MapperId(2)).await.unwrap();
+        assert_eq!(file.try_lock(create_lock(2, 1)).await.is_err(), is_locked, "is_logged={is_logged}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_writeback_for_a_revoked_writeback_lock_causes_no_fence() {
+    let (fixture, kernel, [local, remote]) = start_with_store(Settings::default(), "old").await;
+    lock_and_unlock(&local).await;
+    let page = kernel.is_modified.lock().await;
+    let delay_writeback = async move {
+        sleep(Duration::from_secs(60)).await;
+        drop(page);
+    };
+    let (result, ()) = tokio::join!(remote.try_lock(create_lock(1, 0)), delay_writeback);
+    assert!(result.unwrap());
+    assert_eq!(fixture.local.fence_count(), 0);
+    assert_eq!(fixture.read_remote("output").await.unwrap(), STORED_CONTENTS);
+}
+
+#[tokio::test(start_paused = true)]
 async fn lock_of_another_client_costs_no_writeback_and_no_store_before_the_first_unlock() {
     for is_fenced in [false, true] {
         let (fixture, kernel, [local, remote]) = start_with_store(Settings::default(), "old").await;
