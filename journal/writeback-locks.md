@@ -48,7 +48,8 @@ Calls a second on one mount of a local cluster, in three alternating runs of 1.5
 ## Costs
 
 - The last row has not recovered. Limiting that writeback to the lock's uid would [let another uid's store into the next critical section](bugs/fences-mapped-store-of-other-uid-enters-critical-section.md).
-- An unlock still writes back after a lock that was held for over a `commit_interval`, at the first test of a file, and if a uid with a mapping has uncommitted changes.
+- An unlock still writes back after a lock that was held for over a `commit_interval`, at the first test of a file, after a commit under its lock, and if a uid with a mapping has uncommitted changes.
+- An unlock still waits for the commit of a periodic writeback's pages. The tmpfs of `locks/unlock-waits-for-other-users-mapping` hides that cost.
 - A node that fails within two `commit_interval`s of a lock call delays the other nodes' lock calls on that file until its fence, even those that conflict with nothing.
 - A crash loses the stores of that time although an unlock has followed them, which 1547cb90 kept. They are unsynced and no other node has seen them, so ext4 and 978bb0fa lose them too, and no released manual says otherwise.
 - A fence discards them by the rules for any uncommitted change, and refuses their uid. Another node must have changed the mapped file, or have had a file that this node was modifying and also taken the lock or changed an input.

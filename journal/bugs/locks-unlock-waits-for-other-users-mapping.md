@@ -13,7 +13,9 @@ A tester (a model) found it with `locks/unlock-waits-for-other-users-mapping`. I
 **Fix.** A [writeback lock](../writeback-locks.md) defers that until another node uses a lock of the same file.
 
 **Still open** for a lock that several nodes use: `locks/lock-of-two-nodes-waits-for-other-users-mapping`, an expected failure. Each hand-off needs the writeback, since the mount cannot tell which stores were made under the lock.
+SQLite's `INSERT` also remains slow, since [its index must be written back](pages-fence-reverts-wal-index.md).
 
 **Test.** The script, the library's `replays::writeback_locks`, and the simulation's `replays` suite. `fences/mapped-store-replayed-in-next-critical-section` is unchanged.
+The script keeps its stores on tmpfs, so it does not measure an unlock's wait for the commit of a periodic writeback on a slow disk.
 
 **Cost.** See [that entry](../writeback-locks.md#costs).

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
-use logmerge_client::{AdvisoryLock, Client, ClientListener};
+use logmerge_client::{AdvisoryLock, Client, ClientListener, TransactionHandle};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashMap;
 use parking_lot::{Mutex, RwLock};
@@ -14,6 +14,7 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use crate::error::ensure;
 use crate::file::FileDescription;
 use crate::handle_status::HandleStatus;
+use crate::losses::is_lost;
 use crate::refusals::Refusals;
 use crate::{File, FileSystem, MAX_FILE_BYTES, Result};
 
@@ -70,6 +71,14 @@ struct LockHolder {
     handle: Arc<HandleStatus>,
     /// A descriptor of the file has been closed, and may have been the last.
     has_closed_descriptor: bool,
+    /// Of the last writeback of a page writer that has been closed since the first request.
+    closed_writeback: Option<TransactionHandle>,
+}
+
+impl LockHolder {
+    fn has_lost_writeback(&self) -> bool {
+        self.closed_writeback.as_ref().is_some_and(is_lost)
+    }
 }
 
 /// The request that releases the locks of a removed holder. It counts as running until it is dropped.
@@ -113,6 +122,21 @@ impl LockHolders {
             holders.inspect(|holder| holder.handle.mark_failed()).count() > 0
         };
         refusals.add_lost_locks(&Vec::from_iter(lost_locks.iter().copied().filter(fail_handles)));
+    }
+
+    /// Call it when a page writer of `inode` is closed whose last writeback is in `transaction`.
+    pub fn record_closed_writeback(&self, inode: InodeNumber, transaction: &TransactionHandle) {
+        let mut by_inode = self.by_inode.write();
+        for holder in
+            by_inode.get_mut(&inode).into_iter().flatten().filter(|holder| !holder.has_lost_writeback())
+        {
+            holder.closed_writeback = Some(transaction.clone());
+        }
+    }
+
+    /// Whether a lock of `inode` may have been held since its pages reverted, although their writer has been closed.
+    pub fn has_lost_writeback(&self, inode: InodeNumber) -> bool {
+        self.by_inode.read().get(&inode).into_iter().flatten().any(LockHolder::has_lost_writeback)
     }
 
     pub fn has_closed_descriptor(&self, inodes: &[InodeNumber]) -> bool {
@@ -187,7 +211,16 @@ impl FileDescription {
         match holders.iter_mut().find(|holder| holder.owner == owner && Arc::ptr_eq(&holder.handle, &handle))
         {
             Some(holder) => holder.process_id = process_id,
-            None => holders.push(LockHolder { owner, process_id, handle, has_closed_descriptor: false }),
+            None => {
+                let (has_closed_descriptor, closed_writeback) = (false, None);
+                holders.push(LockHolder {
+                    owner,
+                    process_id,
+                    handle,
+                    has_closed_descriptor,
+                    closed_writeback,
+                })
+            }
         }
     }
 

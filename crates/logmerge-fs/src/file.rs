@@ -99,7 +99,7 @@ impl Drop for FileDescription {
     fn drop(&mut self) {
         self.release_locks_in_background();
         if *self.is_page_writer.get_mut() {
-            self.shared.page_writers.remove_writer(self.inode, &self.status);
+            self.shared.page_writers.remove_writer(self.inode, &self.status, &self.shared.lock_holders);
         }
         self.shared.client.close_inode(self.inode);
         self.shared.orphans.handle_close(self.inode);

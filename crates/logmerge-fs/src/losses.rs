@@ -85,6 +85,10 @@ pub(crate) fn is_committed(transaction: &TransactionHandle) -> bool {
     matches!(transaction.get_status(), TransactionStatus::Committed(_))
 }
 
+pub(crate) fn is_lost(transaction: &TransactionHandle) -> bool {
+    transaction.get_status() == TransactionStatus::Lost
+}
+
 pub(crate) fn fail_if_lost(has_loss: bool) -> Result<()> {
     if has_loss { Err(ClientError::Fenced.into()) } else { Ok(()) }
 }

@@ -7,13 +7,15 @@ use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use logmerge_client::{LockMode, Operation, TransactionHandle, TransactionStatus};
+use logmerge_client::{LockMode, Operation, TransactionHandle};
 use logmerge_format::InodeNumber;
 use logmerge_runtime::HashMap;
 use parking_lot::Mutex;
 
+use crate::advisory::LockHolders;
 use crate::handle_status::HandleStatus;
 use crate::inode::Inode;
+use crate::losses::is_lost;
 use crate::refusals::{FailedWriteback, Refusals};
 use crate::{Bytes, Caller, Error, ErrorKind, File, FileSystem, Result, Timestamp, WriteMode};
 
@@ -59,7 +61,7 @@ impl PageWriter {
     }
 
     fn has_lost_writeback(&self) -> bool {
-        (self.recorded_transaction.as_ref()).is_some_and(|last| last.get_status() == TransactionStatus::Lost)
+        self.recorded_transaction.as_ref().is_some_and(is_lost)
     }
 }
 
@@ -103,10 +105,17 @@ pub(crate) struct PageWriters {
 }
 
 impl PageWriters {
-    pub fn remove_writer(&self, inode: InodeNumber, handle: &Arc<HandleStatus>) {
+    pub fn remove_writer(&self, inode: InodeNumber, handle: &Arc<HandleStatus>, lock_holders: &LockHolders) {
         let mut table = self.table.lock();
         let Some(entry) = table.inodes.get_mut(&inode) else { return };
-        entry.writers.retain(|writer| !Arc::ptr_eq(&writer.status, handle));
+        for writer in entry.writers.extract_if(.., |writer| Arc::ptr_eq(&writer.status, handle)) {
+            // The locks of a read-only handle would also make a new handle's process trust reverted pages.
+            let last_writeback = match writer.has_reverted_pages {
+                true => Some(TransactionHandle::create_lost()),
+                false => writer.recorded_transaction.filter(|_| handle.is_used_for_locks()),
+            };
+            last_writeback.inspect(|transaction| lock_holders.record_closed_writeback(inode, transaction));
+        }
         if entry.writers.is_empty() {
             self.mapped_inode_count.fetch_sub(usize::from(entry.may_be_mapped), Ordering::SeqCst);
             table.inodes.remove(&inode);
@@ -250,7 +259,9 @@ impl File {
             let has_reverted_pages = |other: &PageWriter| {
                 other.has_reverted_pages || other.has_lost_writeback() && self.may_use_locks(other)
             };
-            if writers.iter().any(has_reverted_pages) {
+            if writers.iter().any(has_reverted_pages)
+                || file_system.shared.lock_holders.has_lost_writeback(self.inode())
+            {
                 writer.status.mark_failed();
             }
             writers.push(writer);

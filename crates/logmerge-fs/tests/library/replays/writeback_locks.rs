@@ -189,6 +189,34 @@ async fn new_page_writer_fails_while_a_handle_with_locks_and_discarded_stores_is
 }
 
 #[tokio::test(start_paused = true)]
+async fn new_page_writer_fails_while_a_reader_has_held_a_lock_since_the_stores_were_discarded() {
+    for is_logged in [false, true] {
+        let (fixture, kernel, _) = start_with_store(Settings::default(), "old").await;
+        let reader = fixture.local.open_path("output").await.unwrap();
+        assert!(reader.try_lock(create_lock(3, 2)).await.unwrap());
+        assert!(kernel.file.try_lock(create_lock(1, 0)).await.unwrap());
+        if is_logged {
+            kernel.write_back_page().await;
+        }
+        fixture.fence_local().await;
+        fixture.remote.write("output", "remote").await.unwrap();
+        fixture.remote.commit().await.unwrap();
+        fixture.rejoin().await;
+        assert!(!kernel.sync_page().await);
+        drop(kernel);
+        fixture.local.resume();
+        let lock_as_writer = async || {
+            let file = fixture.local.open_path("output").await.unwrap();
+            file.allow_page_writes(MapperId(2)).await.unwrap();
+            file.try_lock(create_lock(2, 1)).await
+        };
+        assert!(lock_as_writer().await.is_err(), "is_logged={is_logged}");
+        drop(reader);
+        assert!(lock_as_writer().await.unwrap(), "is_logged={is_logged}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn slow_writeback_for_a_revoked_writeback_lock_causes_no_fence() {
     let (fixture, kernel, [local, remote]) = start_with_store(Settings::default(), "old").await;
     lock_and_unlock(&local).await;
