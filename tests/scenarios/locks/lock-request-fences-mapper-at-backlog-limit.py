@@ -64,7 +64,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     sync_result = get_sync_result()
     final_value, fence_count = (second / "counter").read_bytes(), cluster.count_fences("mount-0")
     print("expected: fence_count=0, final_value=b'1', sync_result='success'")
-    print(f"actual:   {fence_count=}, {final_value=}, {sync_result=}, {lock_result=}, {remote_value=}, refused_uids={list_refused_uids(first)}")
+    print(
+        f"actual:   {fence_count=}, {final_value=}, {sync_result=}, {lock_result=}, {remote_value=}, refused_uids={list_refused_uids(first)}"
+    )
     return (fence_count, final_value, sync_result) != (0, b"1", "success")
 
 

@@ -69,7 +69,9 @@ def run_test(binary: str, directory: Path, is_control: bool) -> bool:
     write_synced_file(remote / "input", b"new")
     run_command("ls", "-l", remote)
     cluster.unblock_traffic()
-    require(wait_until(lambda: "replay finished" in cluster.read_log("mount-0"), 30), "mount-0 did not rejoin")
+    require(
+        wait_until(lambda: "replay finished" in cluster.read_log("mount-0"), 30), "mount-0 did not rejoin"
+    )
     time.sleep(1)
     print(f"refused_uids={list_refused_uids(local)}")
     resume_mount(local)

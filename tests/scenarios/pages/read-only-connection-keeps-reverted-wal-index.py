@@ -22,7 +22,15 @@ from fixture.fences import list_refused_uids, resume_mount
 from fixture.files import write_synced_file
 from fixture.isolation import run_scenario
 from fixture.network_cluster import NetworkCluster
-from fixture.processes import require, run_command, run_in_child, start_process, switch_user, wait_for_exit, wait_until
+from fixture.processes import (
+    require,
+    run_command,
+    run_in_child,
+    start_process,
+    switch_user,
+    wait_for_exit,
+    wait_until,
+)
 
 ATTEMPT_COUNT, READER_UID, LAST_VALUE = 12, 1000, -1
 
@@ -42,7 +50,9 @@ def run_attempt(cluster: NetworkCluster, name: str, is_control: bool) -> bool:
 
     def insert_rows() -> None:
         connection = connect_database(local)
-        connection.executescript("PRAGMA journal_mode=WAL; PRAGMA wal_autocheckpoint=0; CREATE TABLE samples(value)")
+        connection.executescript(
+            "PRAGMA journal_mode=WAL; PRAGMA wal_autocheckpoint=0; CREATE TABLE samples(value)"
+        )
         has_table.set()
         with contextlib.suppress(sqlite3.Error, OSError):
             for value in itertools.takewhile(lambda _: not stops_writer.is_set(), itertools.count()):
@@ -79,7 +89,10 @@ def run_attempt(cluster: NetworkCluster, name: str, is_control: bool) -> bool:
     run_command("ls", "-l", remote)
     stops_writer.set()
     cluster.unblock_traffic()
-    require(wait_until(lambda: cluster.read_log("mount-0").count("replay finished") > replay_count, 30), "mount-0 did not rejoin")
+    require(
+        wait_until(lambda: cluster.read_log("mount-0").count("replay finished") > replay_count, 30),
+        "mount-0 did not rejoin",
+    )
     writer_status = wait_for_exit(writer_id, 20)
     require(writer_status, "the writer did not exit")
     if is_control:
@@ -94,7 +107,9 @@ def run_attempt(cluster: NetworkCluster, name: str, is_control: bool) -> bool:
     with contextlib.closing(connect_database(remote)) as connection:
         stored = {value for (value,) in connection.execute("SELECT value FROM samples")}
     lost_values = sorted({*range(acknowledged_count.value), *[LAST_VALUE] * (last_status == 0)} - stored)
-    print(f"actual:   {lost_values=}, acknowledged_count={acknowledged_count.value}, {refused_uids=}, {writer_status=}, {last_status=}")
+    print(
+        f"actual:   {lost_values=}, acknowledged_count={acknowledged_count.value}, {refused_uids=}, {writer_status=}, {last_status=}"
+    )
     return bool(lost_values)
 
 
