@@ -15,8 +15,8 @@ A walker now gets no siblings while another client holds the directory's other n
 | Simulated revocations for each file, with lifetimes of 0.2 to 4 s | 1.59 | 0.70 |
 | Simulated `rmdir`, mean ms | 11.3 | 7.7 |
 | Simulated `unlink` of another node's file, mean ms | 7.0 | 8.1 |
-| `churn` on 24 mounts, files/s: ten saturated cores, no LTO, two alternating runs | 2,096; 2,171 | 2,525; 2,609 |
-| Its `rmdir`, median ms | 24.6; 24.5 | 6.8; 6.4 |
+| `churn` on 24 mounts, files/s: ten saturated cores, no LTO, three alternating runs | 2,096; 2,171; 2,497 | 2,525; 2,609; 2,841 |
+| Its `rmdir` in the first two, median ms | 24.6; 24.5 | 6.8; 6.4 |
 
 The price is a request for each task directory that the guess had covered. On 600 mounts a client seldom walks twice through one directory in a period, so no gain is expected there.
 
@@ -47,7 +47,7 @@ The price is that a silent client can delay the removal, move or `chmod` of a po
 
 | Change | Outcome |
 |---|---|
-| The holder learns at which ages of a file a lookup is followed by a change | A remote `unlink` of a file that was used in the last 2 s takes two hand-offs. Simulated requests fell from 0.75 to 0.72 a file with short lifetimes, and not at all with full ones. Not kept for 100 lines, and not measured through mounts. It is the commit "Try predicting a change from the age of the file" |
+| The holder learns at which ages of a file a lookup is followed by a change | A remote `unlink` of a file that was used in the last 2 s takes two hand-offs. Simulated requests fell from 0.75 to 0.72 a file with short lifetimes, and not at all with full ones. It was dropped for that. Later runs on 24 mounts, as above, had 9 to 17% fewer requests, and 3,100; 3,158; 2,256 files/s against 2,786; 2,858; 2,486. So it deserves a run on a quiet host. It is the commit "Try predicting a change from the age of the file" |
 | Faster lock tables | They have 40% of a shard server's samples under 200 library clients. No function has over 4%, and the largest are B-tree searches. Nothing was changed |
 
 ## What stands in the way of a faster first lookup
