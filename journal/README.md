@@ -46,6 +46,11 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [replay-rules](replay-rules.md) | What a program learns or signals is logged, or commits first | No replay inside another node's critical section; an unlock writes mapped pages back | Yes |
 | [fenced-holdings](fenced-holdings.md) | Replicate what a fenced client keeps | Its removed open files last 180 s, and no sweep pauses | Yes |
 | [mass-outages](mass-outages.md) | Defer the fences of clients that went silent together | No fence in an outage; a dead rack blocks for 60 s | Yes |
+| [writeback-locks](writeback-locks.md) | A node that alone uses a file's locks defers the writeback of an unlock | SQLite's reads in WAL mode are fast again; a lock of several nodes is not | Yes |
+| [workflow-mixes](workflow-mixes.md) | Count the requests of workflow mixes, and remove the largest excess | Up to two fifths fewer revocations; a request for each directory in `chown -R` | Yes. Earlier locks of directory times were reverted |
+| [sibling-directories](sibling-directories.md) | A walker gets popular siblings, and none in another client's directory | Under half the revocations with short lifetimes | Yes |
+| [passing-releases](passing-releases.md) | A release of other keys passes an early one | Simulated workflows up to 4% faster | Yes |
+| [hot-directories](hot-directories.md) | Leave the creates in one directory | Each mount waits for its kernel's directory semaphore; path hints gave 2.5x, and were rejected | Record |
 
 ## Mounts
 
@@ -70,6 +75,8 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [adapter-port](adapter-port.md) | Put the kernel behind traits, and system calls in a crate of their own | The adapter runs without a mount; 900 more lines | Yes |
 | [name-cache-model](name-cache-model.md) | Model-check TTLs for directories before building them | Safe, after three corrections of the design | Yes |
 | [name-cache](name-cache.md) | TTLs for directories that end with their locks | 12 requests per file instead of 55 | Yes |
+| [request-cpu-time](request-cpu-time.md) | Fewer system calls for each request; pin a follower only while that pays | 6 to 12% of the FUSE threads' time; the rest is wake-ups and cache misses | Yes |
+| [runtime-threads](runtime-threads.md) | Write small messages inline; an optional profile-guided build | 4 to 8% in shard servers and stores; 9 to 16% of a mount with that build | Yes |
 
 ## Trees and merging
 
@@ -171,6 +178,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [one-host-0.2.0](one-host-0.2.0.md) | Measure 0.2.0 on a single host | One mount is 3 times as fast; the lead over MooseFS misses its targets | Record |
 | [thousand-mounts](thousand-mounts.md) | Run 0.2.0 on separate machines, with up to 1,000 mounts | 121,521 files/s sustained; observers stall at that rate | Record |
 | [time-at-full-size](time-at-full-size.md) | Show where the time goes on up to 1,000 mounts over 2 billion items | One table for each large change | Record |
+| [time-at-full-size-0.5](time-at-full-size-0.5.md) | The same for 0.5.0, and 24 mounts beside 978bb0fa and MooseFS | The targets for speed, as measured | Current |
 | [rename-mutex](rename-mutex.md) | Read a new name during its lock request | Shared renames queue for a kernel mutex; half as many again each second; why records were few and the backlog 35 s old | Yes |
 | [synchronized-clients](synchronized-clients.md) | Give each client's renewals and store probes a phase | The first lookup's p99 fell from 170 to 73 ms with 600 clients and 48 stores | Yes |
 | [commit-time-at-the-leader](commit-time-at-the-leader.md) | Leave the witnesses' records unpipelined | 23 ms are Raft and the witnesses in series, and no limit of CPU time | Record |

@@ -150,7 +150,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [After a power failure, two missing stores stopped all service](core-dead-client-log-blocks-restart.md) | `core/dead-client-log-blocks-restart` |
 | [A name server that was down prevented every election](core-dead-name-server-prevents-election.md) | `core/dead-name-server-prevents-election` |
 | [A name's first address hid its second](core-first-address-of-name-blocks-cluster.md) | `core/first-address-of-name-blocks-cluster` |
-| [Open: stores free blocks that only they know to be dead](core-frees-not-witnessed.md) |  |
+| [Stores freed blocks that only they knew to be dead](core-frees-not-witnessed.md) |  |
 | [A full store beside a dead one stalled commits for minutes](core-full-store-beside-dead-store-stalls-commits.md) | `core/full-store-beside-dead-store-stalls-commits` |
 | [A disk that hung during a formation blocked every later one](core-hung-disk-blocks-formation.md) | `core/hung-disk-blocks-formation` |
 | [A server with a hung disk kept four others from resuming](core-hung-fifth-server-prevents-restart.md) | `core/hung-fifth-server-prevents-restart` |
@@ -159,7 +159,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A server that reached only two others kept four from resuming](core-partly-reachable-fifth-server-prevents-restart.md) | `core/partly-reachable-fifth-server-prevents-restart` |
 | [Three seconds of read errors at a start emptied every server](core-read-error-makes-servers-discard-logs.md) | `core/read-error-makes-servers-discard-logs` |
 | [Open: stores that were lost and replaced confirm the servers' old disks](core-replaced-witnesses-confirm-old-disks.md) | `core/replaced-witnesses-confirm-old-disks` |
-| [Open: a confirmed rollback can override servers that commit beyond a partition](core-rollback-overrides-partitioned-majority.md) | `core/rollback-overrides-partitioned-majority` |
+| [A confirmed rollback could override servers that commit beyond a partition](core-rollback-overrides-partitioned-majority.md) | `core/rollback-overrides-partitioned-majority` |
 | [Open: a confirmed rollback past a merge damages older files](core-rollback-past-merge-damages-older-files.md) | `core/rollback-past-merge-damages-older-files` |
 | [Two full stores kept a large merge round from ever completing](core-two-full-stores-stop-merging.md) | `core/two-full-stores-stop-merging` |
 | [Commits stopped while the two larger of four stores were down](core-two-of-four-stores-stop-commits.md) | `core/two-of-four-stores-stop-commits` |
@@ -189,7 +189,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [Another node's close deleted a removed file that a fenced node had open](fences-last-close-deletes-fenced-nodes-removed-file.md) | `fences/last-close-deletes-fenced-nodes-removed-file` |
 | [A lock that root had lost did not stop the replay of its job](fences-lock-of-another-uid-lets-replay-into-critical-section.md) | `fences/lock-of-another-uid-lets-replay-into-critical-section` |
 | [A replay did not compare the result of `F_GETLK`](fences-lock-test-is-no-answer.md) | `fences/lock-test-is-no-answer` |
-| [Another uid's mapped store outlives a lost file lock](fences-mapped-store-of-other-uid-enters-critical-section.md) | `fences/mapped-store-of-other-uid-enters-critical-section` |
+| [Another uid's mapped store outlived a lost file lock](fences-mapped-store-of-other-uid-enters-critical-section.md) | `fences/mapped-store-of-other-uid-enters-critical-section` |
 | [A replay applied stores through a mapping inside the next lock holder's critical section](fences-mapped-store-replayed-in-next-critical-section.md) | `fences/mapped-store-replayed-in-next-critical-section` |
 | [A flapping link made a replay drop its changes](fences-ninth-fence-drops-replay.md) |  |
 | [A node's own change of listed xattrs counted as another node's](fences-own-xattr-change-with-mapped-file-drops-changes.md) | `fences/own-xattr-change-with-mapped-file-drops-changes` |
@@ -207,6 +207,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [With a mapped file, a second cut dropped changes](fences-second-cut-with-mapped-file-drops-changes.md) | `fences/second-cut-with-mapped-file-drops-changes` |
 | [An unlock without a reply counted as a lost lock](fences-unanswered-unlock-drops-unrelated-changes.md) | `fences/unanswered-unlock-drops-unrelated-changes` |
 | [A change of a file that is open but unread makes a replay unclean](fences-unread-open-file-refuses-uid.md) | `fences/unread-open-file-refuses-uid` |
+| [Path walks locked the time of an active directory](fences-walk-locks-time-of-active-directory.md) | `fences/walk-locks-time-of-active-directory` |
 | [Incremental archives of snapshots restored two directories with each other's files](field-incremental-tar-of-snapshots-swaps-directories.md) | `field/incremental-tar-of-snapshots-swaps-directories` |
 | [`link` within one directory fails with `EXDEV` (open)](field-link-fails-outside-removed-project.md) | `field/link-fails-outside-removed-project` |
 | [`mount` failed in a directory with an entry named `logmerge`](field-mount-fails-in-directory-with-logmerge-entry.md) | `field/mount-fails-in-directory-with-logmerge-entry` |
@@ -214,7 +215,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A rename over a file of more than 64 MiB got a false `EDQUOT`](field-rename-over-large-file-exceeds-quota.md) | `field/rename-over-large-file-exceeds-quota` |
 | [A write that exactly fits in a quota can get `EDQUOT` (open)](field-write-within-quota-fails-after-remote-stat.md) | `field/write-within-quota-fails-after-remote-stat` |
 | [A cached read returned a write's new bytes, cut at the old size](history-cached-read-tears-extending-write.md) | `history/cached-read-tears-extending-write` |
-| [A descriptor writes on past a write that a rollback took back](history-descriptor-writes-past-rollback.md) | `history/descriptor-writes-past-rollback` |
+| [A descriptor wrote on past a write that a rollback took back](history-descriptor-writes-past-rollback.md) | `history/descriptor-writes-past-rollback` |
 | [fgetxattr returned an old ACL after a remote change and its commit](history-fgetxattr-returns-old-acl.md) | `history/fgetxattr-returns-old-acl` |
 | [After `umount -f`, a page in another CPU's LRU batch kept old data](history-forced-umount-keeps-batched-page.md) | `history/forced-umount-keeps-batched-page` |
 | [After `umount -f`, mappings and `sendfile` return old data](history-forced-umount-keeps-old-data.md) | `history/forced-umount-keeps-old-data` |
@@ -237,7 +238,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [The library's `commit` succeeded after `close`](library-commit-after-close.md) |  |
 | [The library's `remove_file("g/.")` deleted the file `g`](library-path-suffix-ignored.md) |  |
 | [A hung /var/tmp hung the whole mount](limits-blocked-var-tmp-hangs-mount.md) | `limits/blocked-var-tmp-hangs-mount` |
-| [A new limit leaves the credit of an uncounted owner](limits-late-limit-keeps-credit-of-recount.md) | `limits/late-limit-keeps-credit-of-recount` |
+| [A new limit left the credit of an uncounted owner](limits-late-limit-keeps-credit-of-recount.md) | `limits/late-limit-keeps-credit-of-recount` |
 | [A mapping or a recount let a user exceed any quota by any amount](limits-mapping-exceeds-quota.md) | `limits/mapping-exceeds-quota` |
 | [When over 32 mounts were fenced together, most dropped unseen changes](limits-mass-fence-drops-unseen-changes.md) | `limits/mass-fence-drops-unseen-changes` |
 | [Quotas lapsed after the usage table had overflowed](limits-quota-ignored-after-usage-table-overflow.md) | `limits/quota-ignored-after-usage-table-overflow` |
@@ -266,7 +267,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A client that was cut off from the stores had no deadline](locks-stuck-client-blocks-during-partial-outage.md) | `locks/stuck-client-blocks-during-partial-outage` |
 | [A stuck client has no deadline during a store outage](locks-stuck-client-has-no-deadline-during-outage.md) | `locks/stuck-client-has-no-deadline-during-outage` |
 | [Shards stayed on an unreachable host once a third of the hosts were excluded](locks-two-unreachable-hosts-block-forever.md) | `locks/two-unreachable-hosts-block-forever` |
-| [Each unlock waits for every user's mapped pages](locks-unlock-waits-for-other-users-mapping.md) | `locks/unlock-waits-for-other-users-mapping` |
+| [Each unlock waited for every user's mapped pages](locks-unlock-waits-for-other-users-mapping.md) | `locks/unlock-waits-for-other-users-mapping` |
 | [An unreachable host kept its shards for three leases while most clients were idle](locks-unreachable-host-with-idle-clients.md) | `locks/unreachable-host-with-idle-clients` |
 | [A merge task that panicked would abort every mount, and then the servers](merge-panic-aborts-every-node.md) |  |
 | [A process that waited for another file system hung the mount](mounts-blocked-process-hangs-mount.md) | `mounts/blocked-process-hangs-mount` |
@@ -379,6 +380,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`discard-lost-metadata` did not name files whose data became zeros](operator-discard-ranges-omit-zeroed-files.md) | `operator/discard-ranges-omit-zeroed-files` |
 | [A discard succeeded although its last scan had read nothing](operator-discard-succeeds-after-incomplete-scan.md) | `operator/discard-succeeds-after-incomplete-scan` |
 | [`discard-lost-metadata` took a failing disk for a lost node](operator-discard-takes-disk-errors-for-loss.md) | `operator/discard-takes-disk-errors-for-loss` |
+| [`discard-lost-metadata` took a block in an unreadable page for a lost one](operator-discard-takes-hidden-blocks-for-loss.md) | `operator/discard-takes-hidden-blocks-for-loss` |
 | [`discard-lost-metadata --confirm` fenced the clients of a healthy cluster](operator-discard-wrong-code-fences-clients.md) | `operator/discard-wrong-code-fences-clients` |
 | [After a discard of the root inode, every running mount failed](operator-discarded-root-needs-new-mount.md) | `operator/discarded-root-needs-new-mount` |
 | [After a rollback past the replacement of three stores, no drain ended](operator-drain-hangs-after-rollback.md) | `operator/drain-hangs-after-rollback` |
@@ -469,7 +471,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [At the hard backlog limit, SIGKILL does not end `msync`](pages-killed-mapper-waits-for-backlog.md) | `pages/killed-mapper-waits-for-backlog` |
 | [The last page of a mapping on a covered or detached mount raises `SIGBUS`](pages-last-page-raises-sigbus.md) | `pages/last-page-raises-sigbus` |
 | [A read of the last page fails once after the mount was paused](pages-last-page-read-fails-after-pause.md) | `pages/last-page-read-fails-after-pause` |
-| [A late CREATE reply discards another process's mapped stores](pages-late-create-reply-discards-mapped-stores.md) | `pages/late-create-reply-discards-mapped-stores` |
+| [A late CREATE reply discarded another process's mapped stores](pages-late-create-reply-discards-mapped-stores.md) | `pages/late-create-reply-discards-mapped-stores` |
 | [With many open files, the watchdog finishes after the fence](pages-late-watchdog-false-end-of-file.md) | `pages/late-watchdog-false-end-of-file` |
 | [On Linux 6.18, a write raised the size after another node's truncation](pages-late-write-raises-size-on-linux-6.18.md) |  |
 | [In legacy mode, `pread` and `pwrite` of one page deadlocked](pages-legacy_read_write_deadlock.md) | `pages/legacy_read_write_deadlock` |
