@@ -14,7 +14,7 @@ use logmerge_rpc::{Incoming, Service};
 use logmerge_runtime::{Environment, TaskPool, TaskThread};
 use logmerge_state::{HostState, Registrations};
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, MissedTickBehavior, sleep};
 use tokio_util::task::AbortOnDropHandle;
@@ -28,6 +28,7 @@ use super::metrics::ShardMetrics;
 use super::outcomes::OutcomeWatcher;
 use super::recovery::recover_shard;
 use super::shard::Shard;
+use super::views::MAX_FORWARDED_VIEWS;
 use crate::server::ServerContext;
 
 const TICKS_PER_LEASE: u32 = 100;
@@ -49,6 +50,7 @@ pub(crate) struct ShardHost {
     pub(super) leader: LeaderClient,
     pub(super) metrics: ShardMetrics,
     pub(super) outcomes: OutcomeWatcher,
+    pub(super) forwarded_view_permits: Semaphore,
     /// The reports that have not been sent, and the time of the last tick.
     pending_reports: Mutex<(Vec<ShardReport>, Instant)>,
     reports_built: Notify,
@@ -75,6 +77,7 @@ impl ShardHost {
             applied_shard_id: watch::Sender::default(),
             shards: Mutex::default(),
             outcomes: OutcomeWatcher::default(),
+            forwarded_view_permits: Semaphore::new(MAX_FORWARDED_VIEWS),
             reports_built: Notify::new(),
             pending_reports: Mutex::new((Vec::new(), Instant::now())),
             report_thread: environment.executor.start_thread("shard-reports")?,

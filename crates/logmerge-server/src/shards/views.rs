@@ -8,6 +8,10 @@ use logmerge_state::HostState;
 use super::control::{ControlResponse, LeaderRequest, ViewRequest};
 use super::host::ShardHost;
 
+/// The most views that one host awaits from the leader. The pages of rows use the same connection, one at a time, so each page
+/// waits for this many views. See `journal/bugs/limits-shard-move-stalls-loaded-cluster.md`.
+pub(super) const MAX_FORWARDED_VIEWS: usize = 8;
+
 /// See [`HostState::get_commit_bounds`].
 type CommitBounds = (Sequence, HybridTime);
 
@@ -27,6 +31,7 @@ impl ShardHost {
         min_index: u64,
     ) -> Option<(View, CommitBounds)> {
         let max_name_count = self.environment().settings.view_names;
+        let mut permit = None;
         loop {
             let build_view = move |state: &dyn HostState| match state.try_build_view(&ranges, max_name_count)
             {
@@ -39,6 +44,11 @@ impl ShardHost {
                 LocalView::LacksRows(ranges) => ranges,
                 LocalView::ShardMoved => return None,
             };
+            if permit.is_none() {
+                // The rows may arrive during this wait.
+                permit = Some(self.forwarded_view_permits.acquire().await.expect("it is never closed"));
+                continue;
+            }
             let request =
                 ViewRequest { shard_id, host_id: self.id, min_index, ranges: ranges.clone(), max_name_count };
             if let view @ Some(_) = Box::pin(self.fetch_view(request)).await {

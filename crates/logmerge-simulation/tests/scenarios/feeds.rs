@@ -3,6 +3,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::future::join_all;
 use logmerge_simulation::{compare_states_forever, connect_client};
 use logmerge_testkit::NodeId;
 use tokio::time::sleep;
@@ -93,14 +94,43 @@ fn shard_servers_divide_the_rows_and_ask_the_leader_for_no_view() {
     });
 }
 
+/// Adds more names to the root directory than one page of rows has.
+async fn write_pages_of_names(cluster: &TestCluster) {
+    let writer = connect_client(cluster).await;
+    for number in 0..20_000 {
+        writer.write(format!("empty-{number}"), "").await.unwrap();
+    }
+    writer.close().await.unwrap();
+}
+
+#[test]
+fn host_that_loads_rows_asks_a_slow_leader_for_fewer_views_than_clients_wait() {
+    const READER_COUNT: u64 = 64;
+    run_feed_scenario(async |cluster| {
+        write_pages_of_names(cluster).await;
+        let readers = join_all((0..READER_COUNT).map(|_| connect_client(cluster))).await;
+        let (host, leader) = (find_root_host(cluster).await, cluster.wait_for_leader().await.to_host());
+        let earlier_count = cluster.sum_counters()["lock_forwarded_views"];
+        cluster.network().set_send_delay(&leader, LEASE / 100);
+        cluster.kill_node(host);
+        join_all(readers.iter().zip(0..).map(async |(reader, index)| {
+            reader.resolve_path(format!("empty-{}", index * 300)).await.unwrap();
+        }))
+        .await;
+        let view_count = cluster.sum_counters()["lock_forwarded_views"] - earlier_count;
+        assert!((1..READER_COUNT).contains(&view_count), "view_count={view_count}");
+        cluster.network().set_send_delay(&leader, Duration::ZERO);
+        for reader in readers {
+            reader.close().await.unwrap();
+        }
+        cluster.start_node(host).await;
+    });
+}
+
 #[test]
 fn successor_of_a_killed_host_loads_several_pages_of_rows() {
     run_feed_scenario(async |cluster| {
-        let writer = connect_client(cluster).await;
-        for number in 0..20_000 {
-            writer.write(format!("empty-{number}"), "").await.unwrap();
-        }
-        writer.close().await.unwrap();
+        write_pages_of_names(cluster).await;
         let (host, map) =
             (find_root_host(cluster).await, cluster.get_leader_state().await.shard_map().clone());
         let page_count = cluster.sum_counters()["feed_loaded_pages"];
