@@ -157,6 +157,7 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [conformance](conformance.md) | Run xfstests, the manual of 0a3338e and a fresh clone | 166 pass, and 10 fail on differences from a local file system or on the host; no wrong data | Current |
 | [review-of-changed-tests](review-of-changed-tests.md) | A model checks the tests and promises that 0.4.0 changed | The replay had blinded 16 tests, and the intent log three; five known issues were missing | Current |
 | [review-of-changed-tests-0.5](review-of-changed-tests-0.5.md) | A model checks the tests that 0.5.0 changed | Which are weaker, and why | Current |
+| [review-of-changed-tests-for-speed](review-of-changed-tests-for-speed.md) | The same for the work on speed | None is looser; one covers less | Current |
 | [full-store-simulation](full-store-simulation.md) | Random calls, snapshots and pauses on a full file system | No store fills; three planted bugs are found | Yes |
 | [design-review](design-review.md) | Reviews by a model for repeated logic, dead code and untrue docs | What was changed, and what was left | Record |
 | [manual](manual.md) | Split the manual by reader | The details that it dropped, as of 0.2.0 | Yes |
