@@ -71,7 +71,7 @@ struct LockHolder {
     handle: Arc<HandleStatus>,
     /// A descriptor of the file has been closed, and may have been the last.
     has_closed_descriptor: bool,
-    /// Of the last writeback of a page writer that has been closed since the first request.
+    /// Of the last writeback of a page writer that has been closed since the first request of this holder, or of an overlapping one.
     closed_writeback: Option<TransactionHandle>,
 }
 
@@ -212,7 +212,9 @@ impl FileDescription {
         {
             Some(holder) => holder.process_id = process_id,
             None => {
-                let (has_closed_descriptor, closed_writeback) = (false, None);
+                // The earlier locks make this holder trust the pages, and its own lock then does so for later ones.
+                let writebacks = holders.iter().filter_map(|holder| holder.closed_writeback.clone());
+                let (has_closed_descriptor, closed_writeback) = (false, writebacks.max_by_key(is_lost));
                 holders.push(LockHolder {
                     owner,
                     process_id,

@@ -211,7 +211,11 @@ async fn new_page_writer_fails_while_a_reader_has_held_a_lock_since_the_stores_w
             file.try_lock(create_lock(2, 1)).await
         };
         assert!(lock_as_writer().await.is_err(), "is_logged={is_logged}");
+        let second_reader = fixture.local.open_path("output").await.unwrap();
+        assert!(second_reader.try_lock(create_lock(4, 3)).await.unwrap());
         drop(reader);
+        assert!(lock_as_writer().await.is_err(), "is_logged={is_logged}");
+        drop(second_reader);
         assert!(lock_as_writer().await.unwrap(), "is_logged={is_logged}");
     }
 }
