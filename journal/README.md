@@ -191,6 +191,6 @@ the [manual](../README.md#documentation) describes today's. "Record" marks runs 
 | [one-host-with-directory-cache](one-host-with-directory-cache.md) | Time the directory cache beside 0a3338e and MooseFS | One mount meets three targets; the lead over MooseFS and most costs below the mount miss theirs | Record |
 | [one-host-with-intent-log](one-host-with-intent-log.md) | Time the intent log and quotas beside 0a3338e and MooseFS | `fsync` is 2.4 times as fast; the lead over MooseFS misses its targets; quotas keep 81 to 97% of the rate | Current |
 | [one-host-final-0.4.0](one-host-final-0.4.0.md) | Time the last builds beside c41a9ff, 0a3338e and MooseFS, also on new mixes | Up to 2.5 times the rate of 0a3338e, and 12 times in `append`; a slower first lookup; behind MooseFS in three workloads | Current |
-| [targets](targets.md) | Give each target as measured | Most targets for failures and size are met, and most for throughput are missed | Current |
+| [targets](targets.md) | Give each target as measured | Most targets for failures and size are met, and most for throughput are missed | Record |
 | [unfamiliar-workloads](unfamiliar-workloads.md) | Replay traces of real workflow engines | 1.1 to 2.4 times MooseFS, short of 3 | Current |
 | [emulated-delays](emulated-delays.md) | Delay connections and syncs inside the process | One host shows the latency of several | Yes |

@@ -244,6 +244,8 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [Quotas lapsed after the usage table had overflowed](limits-quota-ignored-after-usage-table-overflow.md) | `limits/quota-ignored-after-usage-table-overflow` |
 | [Reads of a fenced node's old files made it drop unseen changes](limits-reads-during-fence-drop-unseen-changes.md) | `limits/reads-during-fence-drop-unseen-changes` |
 | [A remote read during a scattered writeback stalled a mount, or got it fenced](limits-remote-read-of-scattered-mapping-stalls-mount.md) | `limits/remote-read-of-scattered-mapping-stalls-mount` |
+| [Open: a restart of all shard servers overloads the leader](limits-restart-of-all-shard-servers-overloads-leader.md) |  |
+| [The move of a shard stalled a loaded cluster for up to 25 s](limits-shard-move-stalls-loaded-cluster.md) |  |
 | [At a thread limit the mount aborted, and its watchdog left old pages mapped](limits-thread-limit-aborts-mount-and-keeps-old-pages.md) | `limits/thread-limit-aborts-mount-and-keeps-old-pages` |
 | [Repeated non-blocking lock attempts fenced a holder that was cut off from the stores](lock-polling-fences-holder.md) |  |
 | [An append never returned after a fence](locks-append-hangs-after-fence.md) | `locks/append-hangs-after-fence` |
@@ -257,6 +259,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A signal in `flock(LOCK_NB)` got a healthy mount fenced](locks-killed-trylock-fences-mount.md) | `locks/killed-trylock-fences-mount` |
 | [A cancelled `File::unlock_all` kept the file lock until its client closed](locks-library-cancelled-unlock-all-leaks-lock.md) |  |
 | [An unlink deleted a file that a rejoined library client had open](locks-library-open-file-deleted-after-rejoin.md) | `locks/library-open-file-deleted-after-rejoin` |
+| [A request for a free file lock fenced a healthy node](locks-lock-request-fences-mapper-at-backlog-limit.md) | `locks/lock-request-fences-mapper-at-backlog-limit` |
 | [A descriptor that had lost its lock read the new version without an error](locks-lost-lock-reads-from-cache.md) | `locks/lost-lock-reads-from-cache` |
 | [One process's byte-range locks stalled every client at a failover](locks-many-range-locks-stall-cluster.md) | `locks/many-range-locks-stall-cluster` |
 | [`F_GETLK` gives the lock of an open file description a process id](locks-ofd-lock-has-process-id.md) | `locks/ofd-lock-has-process-id` |
@@ -288,6 +291,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [`open_by_handle_at` gave `ESTALE` for an evicted directory](names-directory-handle-stale-after-rename.md) | `names/directory-handle-stale-after-rename` |
 | [One user exhausted a mount's memory and `/var/tmp`](names-directory-streams-exhaust-mount.md) | `names/directory-streams-exhaust-mount` |
 | [A non-owner's `chown(path, -1, -1)` removed capabilities and the setgid bit](names-empty-chown-by-non-owner-removes-privileges.md) | `names/empty-chown-by-non-owner-removes-privileges` |
+| [A stream of an empty directory stayed empty after `seekdir`](names-empty-stream-never-sees-new-entries.md) | `names/empty-stream-never-sees-new-entries` |
 | [Racing exchanges of a file with a directory fail with `ESTALE`](names-exchange-of-file-and-directory-estale.md) | `names/exchange-of-file-and-directory-estale` |
 | [`getcwd` returned a temporary name while another node exchanged two mount points](names-exchanged-mount-point-has-temporary-name.md) | `names/exchanged-mount-point-has-temporary-name` |
 | [An open that failed with ETXTBSY emptied the running program](names-failed-open-empties-running-program.md) | `names/failed-open-empties-running-program` |
@@ -460,6 +464,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [One `O_DIRECT` read returned bytes of two versions](pages-direct-read-mixes-versions.md) |  |
 | [An `fsync` of a directory succeeded although its writeback had discarded stores](pages-directory-fsync-hides-failed-writeback.md) | `pages/directory-fsync-hides-failed-writeback` |
 | [Page faults in 1,000 files hung a mount after an outage](pages-faults_after_outage_hang_mount.md) | `pages/faults_after_outage_hang_mount` |
+| [After a fence, SQLite in WAL mode overwrote synced transactions](pages-fence-reverts-wal-index.md) | `pages/fence-reverts-wal-index` |
 | [On a full file system, `rm` failed for as long as a process stored through a mapping](pages-full-file-system-refuses-rm.md) | `pages/full-file-system-refuses-rm` |
 | [A full file system reverted SQLite's WAL index, and synced transactions vanished](pages-full-file-system-reverts-wal-index.md) | `pages/full-file-system-reverts-wal-index` |
 | [On a full file system, `msync` gave `EIO` and blamed a fence](pages-full-msync-reports-fence.md) | `pages/full-msync-reports-fence` |
@@ -482,12 +487,14 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [A cached read through a passed descriptor returned zeros past the old end](pages-passed-descriptor-reads-zeros.md) | `pages/passed-descriptor-reads-zeros` |
 | [`sendfile` through a passed descriptor returned zeros past the old end](pages-passed-descriptor-sends-zeros.md) | `pages/passed-descriptor-sends-zeros` |
 | [Punched bytes came back](pages-punched_data_returns.md) | `pages/punched_data_returns` |
+| [A read-only SQLite connection kept a reverted WAL index in use](pages-read-only-connection-keeps-reverted-wal-index.md) | `pages/read-only-connection-keeps-reverted-wal-index` |
 | [A cached read failed with `ETIMEDOUT` while a change of times waited for a rejoin](pages-read-times-out-behind-setattr.md) |  |
 | [A direct read from another mount into a shared mapping was lost](pages-read_from_another_mount_into_mapping_lost.md) | `pages/read_from_another_mount_into_mapping_lost` |
 | [A `read` into a shared mapping lost its data](pages-read_into_mapping_lost.md) | `pages/read_into_mapping_lost` |
 | [Readahead of 3,000 changed files hung a mount](pages-readahead_of_many_files_hangs_mount.md) | `pages/readahead_of_many_files_hangs_mount` |
 | [Reads and `futimens` hung after a fence during a restoration of the size](pages-reads-hang-after-fence-during-restoration.md) |  |
 | [A durable rename lacked the stores that preceded it](pages-renamed_file_lacks_mapped_stores.md) | `pages/renamed_file_lacks_mapped_stores` |
+| [A second read-only SQLite connection ended the guard against a reverted WAL index](pages-second-reader-ends-wal-index-guard.md) |  |
 | [Readers of a mapping got `SIGBUS` after a server outage](pages-sigbus_after_server_outage.md) | `pages/sigbus_after_server_outage` |
 | [SIGTERM discarded modified pages, and the mount exited with 0](pages-sigterm_drops_mapped_stores.md) | `pages/sigterm_drops_mapped_stores` |
 | [On a starved host, a writeback drops a mapping's pages](pages-slow-writeback-drops-pages.md) |  |
@@ -497,6 +504,7 @@ The [known issues](../../docs/using/known-issues.md) say which are open.
 | [The TLB barrier deadlocked the mount process](pages-tlb_barrier_deadlocks_mount.md) | `pages/tlb_barrier_deadlocks_mount` |
 | [A truncation after a store through a mapping could take an eighth of a lease](pages-truncation-stalls-during-release.md) |  |
 | [The thread that lost a store through a mapping could remove its input](pages-unlink_succeeds_after_lost_store.md) | `pages/unlink_succeeds_after_lost_store` |
+| [Open: a descriptor that has released its lock makes new writers fail](pages-unlocked-reader-fails-new-writers.md) | `pages/unlocked-reader-fails-new-writers` |
 | [A thread that waited in `open(O_CREAT)` stalled calls on another file](pages-waiting-creator-stalls-other-calls.md) | `pages/waiting-creator-stalls-other-calls` |
 | [A prefetch through a write-only descriptor made the mount spin](pages-write_hangs_after_fadvise.md) | `pages/write_hangs_after_fadvise` |
 | [`sendfile` returned zeros after an append raced a remote truncation](pages-write_reads_as_zeros_after_truncation.md) | `pages/write_reads_as_zeros_after_truncation` |
